@@ -21,6 +21,9 @@ final class Follower implements Role {
     private long verifiedIndex;
 
     private long conditionalCommitIndex;
+    /** The commit index of the first append. A log that has reached it names the current voters. */
+    private long initialLeaderCommitIndex = -1;
+
     private long round;
     private boolean isResponseDue;
     private long reportedIndex = -1;
@@ -66,7 +69,12 @@ final class Follower implements Role {
         }
         leaderId = senderId;
         silentTicks = 0;
-        round = Math.max(round, append.round());
+        if (initialLeaderCommitIndex < 0) {
+            initialLeaderCommitIndex = append.commitIndex();
+        }
+        if (!node.isRecovering()) {
+            round = Math.max(round, append.round());
+        }
         long previousIndex = append.previousIndex();
         if (previousIndex > node.getCommitIndex() && !log.hasEntry(previousIndex, append.previousTerm())) {
             long hintIndex = previousIndex > log.getLastIndex() ? log.getLastIndex() : node.getCommitIndex();
@@ -87,6 +95,18 @@ final class Follower implements Role {
         conditionalCommitIndex = Math.max(conditionalCommitIndex, append.conditionalCommitIndex());
         node.setRetainIndex(append.retainIndex());
         isResponseDue |= append.isHeartbeat();
+        if (node.isRecovering()) {
+            continueRecovery(senderId, append);
+        }
+    }
+
+    /** The leader counts a recovering replica only once it echoes a round. */
+    private void continueRecovery(int senderId, Append append) {
+        if (node.getCommitIndex() < initialLeaderCommitIndex
+                || !node.getRecoveryGate().isDiskWitnessed()) {
+            return;
+        }
+        round = Math.max(round, append.round());
         RecoveryGrant grant = append.grant();
         if (grant != null && grant.nonce() == node.getRecoveryNonce() && node.getCommitIndex() >= grant.index()) {
             node.finishRecovery(senderId);

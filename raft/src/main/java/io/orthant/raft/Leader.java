@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -68,6 +69,7 @@ public final class Leader implements Role {
             if (vote != null) {
                 progress.recoveryNonce = vote.recoveryNonce();
                 progress.recoveryIndex = firstIndexOfTerm;
+                progress.requiredEchoRound = vote.recoveryNonce() == 0 ? 0 : ++round;
             }
         });
         appendEntry(firstEntry.configuration(), firstEntry.payload());
@@ -244,6 +246,9 @@ public final class Leader implements Role {
             return;
         }
         progress.isServingReads = response.isServingReads();
+        // The next append carries the grant.
+        progress.isHeartbeatDue |=
+                progress.echoedRound < progress.requiredEchoRound && response.round() >= progress.requiredEchoRound;
         progress.echoedRound = Math.max(progress.echoedRound, response.round());
         if (response.matchIndex() > progress.matchIndex) {
             progress.hasAcceptedEntries = true;
@@ -371,7 +376,7 @@ public final class Leader implements Role {
                 : Objects.requireNonNull(progress.spilledEntries).getTerm(previousIndex);
         long conditionalCommitIndex =
                 canInferCommit(replicaId, progress) ? node.getDurability().getDurableIndex() : 0;
-        RecoveryGrant grant = progress.recoveryNonce != 0 && progress.isTrusted()
+        RecoveryGrant grant = progress.recoveryNonce != 0 && progress.countsTowardQuorum()
                 ? new RecoveryGrant(progress.recoveryNonce, progress.recoveryIndex)
                 : null;
         node.send(
@@ -406,6 +411,7 @@ public final class Leader implements Role {
             progress.recoveryNonce = recoveryNonce;
             progress.recoveryIndex = log.getLastIndex();
             progress.unconfirmedRound = ++round;
+            progress.requiredEchoRound = round;
             progress.matchIndex = 0;
             progress.promisedIndex = 0;
             progress.isProbing = true;
@@ -429,11 +435,16 @@ public final class Leader implements Role {
     }
 
     private boolean hasQuorumWithin(int ticks) {
-        return elapsedTicks < ticks || getQuorumValue(1, progress -> progress.silentTicks < ticks ? 1 : 0) == 1;
+        return elapsedTicks < ticks
+                || getQuorumValue(1, Progress::isTrusted, progress -> progress.silentTicks < ticks ? 1 : 0) == 1;
     }
 
-    /** Returns the highest value that a majority of the voters, and each required one, has reached; an untrusted voter has 0. */
     private long getQuorumValue(long ownValue, ToLongFunction<Progress> getValue) {
+        return getQuorumValue(ownValue, Progress::countsTowardQuorum, getValue);
+    }
+
+    /** Returns the highest value that a majority of the voters, and each required one, has reached; a voter that fails {@code isCounted} has 0. */
+    private long getQuorumValue(long ownValue, Predicate<Progress> isCounted, ToLongFunction<Progress> getValue) {
         Configuration configuration = log.getLatestConfiguration();
         long[] values = new long[configuration.getVoterCount()];
         int count = 0;
@@ -441,7 +452,8 @@ public final class Leader implements Role {
         for (Member member : configuration.members()) {
             if (member.isVoter()) {
                 Progress progress = progresses.get(member.replicaId());
-                long value = progress == null ? ownValue : progress.isTrusted() ? getValue.applyAsLong(progress) : 0;
+                long value =
+                        progress == null ? ownValue : isCounted.test(progress) ? getValue.applyAsLong(progress) : 0;
                 values[count++] = value;
                 if (node.isRequiredVoter(member.replicaId())) {
                     requiredValue = Math.min(requiredValue, value);

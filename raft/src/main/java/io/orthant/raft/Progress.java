@@ -51,6 +51,8 @@ final class Progress {
     long recoveryIndex;
     /** The round that a majority must echo before the recovering member counts; 0 once it has. */
     long unconfirmedRound;
+    /** The round that the recovering member itself must echo before it counts; see {@link RecoveryGate#isDiskWitnessed}. */
+    long requiredEchoRound;
 
     /** Extends the log backward for this member. */
     @Nullable
@@ -60,9 +62,14 @@ final class Progress {
         this.nextIndex = nextIndex;
     }
 
-    /** Returns whether the member's acknowledgements count toward a quorum. */
+    /** Returns whether this leader is known to hold all that the member ever acknowledged. */
     boolean isTrusted() {
         return unconfirmedRound == 0;
+    }
+
+    /** Returns whether the member's acknowledgements count toward a quorum. */
+    boolean countsTowardQuorum() {
+        return isTrusted() && echoedRound >= requiredEchoRound;
     }
 
     /** Returns whether a message should tell the member of {@code commitIndex}, because it will not infer it in time. */

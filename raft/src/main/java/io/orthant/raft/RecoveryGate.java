@@ -46,6 +46,14 @@ public interface RecoveryGate {
         return false;
     }
 
+    /**
+     * Returns whether enough other voters have stored that this disk supersedes the node's earlier ones. Until then a recovering
+     * follower counts toward no quorum, since an earlier disk may return and form a majority with the remaining voters.
+     */
+    default boolean isDiskWitnessed() {
+        return true;
+    }
+
     /** Returns null while the candidate must not lead. The candidate repeats the call at each tick. */
     @Nullable
     FirstEntry requestFirstEntry();

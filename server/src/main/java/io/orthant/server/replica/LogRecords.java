@@ -74,7 +74,11 @@ public final class LogRecords {
     }
 
     /** A boot found the log at {@code afterPosition} and continued at {@code beforePosition}. */
-    public record PositionGap(long afterPosition, long beforePosition) {}
+    public record PositionGap(long afterPosition, long beforePosition) {
+        boolean contains(long position) {
+            return afterPosition < position && position < beforePosition;
+        }
+    }
 
     public record PeerPositions(Map<String, Long> positions) {}
 

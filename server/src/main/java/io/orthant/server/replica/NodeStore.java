@@ -147,6 +147,10 @@ final class NodeStore implements WriteAheadLog.Owner {
         }
     }
 
+    void writePeerPosition(String peerNodeId, Runnable onDurable) {
+        log.append(new PeerPositions(Map.of(peerNodeId, rollbackDetector.getPeerPosition(peerNodeId))), onDurable);
+    }
+
     @Override
     public void prepareBatch() {
         writePeerPositions();

@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 
 /** Coalesces the Raft messages of all ranges per peer, and exchanges log positions with each frame. */
 final class RaftChannel {
@@ -36,6 +37,14 @@ final class RaftChannel {
         boolean hasRecentFrame;
         long receivedNanos;
 
+        /** The position of this node that the peer has stored, according to its last frame. */
+        long witnessedPosition;
+
+        /** The position of the peer that this node has fsynced on request. */
+        long storedPosition;
+
+        boolean isStoring;
+
         List<Envelope> envelopes = new ArrayList<>();
         long queuedBytes;
 
@@ -46,6 +55,7 @@ final class RaftChannel {
 
     private final EventLoop loop;
     private final Transport transport;
+    private final NodeStore store;
     private final RollbackDetector rollbackDetector;
     private final Listener listener;
     private final long bootId;
@@ -53,11 +63,12 @@ final class RaftChannel {
     private final List<Peer> pendingPeers = new ArrayList<>();
     private final Pacer pacer;
 
-    RaftChannel(Environment environment, Transport transport, RollbackDetector rollbackDetector, Listener listener) {
+    RaftChannel(Environment environment, Transport transport, NodeStore store, Listener listener) {
         loop = environment.loop();
         pacer = new Pacer(environment.loop(), Pacing.forRaftFrames(environment.workers()), this::sendPendingFrames);
         this.transport = transport;
-        this.rollbackDetector = rollbackDetector;
+        this.store = store;
+        rollbackDetector = store.getRollbackDetector();
         bootId = environment.random().nextLong() | 1;
         this.listener = listener;
     }
@@ -71,6 +82,21 @@ final class RaftChannel {
     boolean isResponsive(String nodeId, long timeoutNanos) {
         Peer peer = peers.computeIfAbsent(nodeId, Peer::new);
         return peer.isVerified && loop.getNanoTime() - peer.receivedNanos < timeoutNanos;
+    }
+
+    /** Returns whether the peer has stored a position that reveals every other disk of this node as old. */
+    boolean isWitness(String nodeId) {
+        return rollbackDetector.isInCurrentHistory(peers.computeIfAbsent(nodeId, Peer::new).witnessedPosition);
+    }
+
+    /** Asks the peer to become a {@link #isWitness witness}. The caller repeats the request until it is one. */
+    void requestStorage(String nodeId) {
+        Peer peer = peers.computeIfAbsent(nodeId, Peer::new);
+        if (peer.isVerified && rollbackDetector.isInCurrentHistory(rollbackDetector.getReportablePosition())) {
+            transport.send(nodeId, Transport.Lane.INTERACTIVE, createFrame(peer, List.of(), true));
+        } else if (!peer.isVerified) {
+            sendFrame(peer);
+        }
     }
 
     /** Sends a frame at once. A peer that is not verified answers it. */
@@ -119,13 +145,31 @@ final class RaftChannel {
         peer.bootId = frame.bootId();
         peer.isVerified |= frame.echoedBootId() == bootId;
         peer.receivedNanos = loop.getNanoTime();
-        rollbackDetector.recordPeerPosition(senderNodeId, frame.position());
+        rollbackDetector.recordPeerPosition(senderNodeId, frame.bootId(), frame.position());
+        // An earlier release stores what it has seen with its next batch, or within a second.
+        peer.witnessedPosition = Objects.requireNonNullElse(frame.storedPosition(), frame.seenPosition());
+        if (Boolean.TRUE.equals(frame.requestsStorage())) {
+            storePosition(peer);
+        }
         if (frame.position() == 0) {
             sendFrame(peer);
         }
         for (Envelope envelope : frame.envelopes()) {
             listener.onEnvelope(senderNodeId, envelope);
         }
+    }
+
+    private void storePosition(Peer peer) {
+        if (peer.isStoring) {
+            return;
+        }
+        peer.isStoring = true;
+        long position = rollbackDetector.getPeerPosition(peer.nodeId);
+        store.writePeerPosition(peer.nodeId, () -> {
+            peer.isStoring = false;
+            peer.storedPosition = position;
+            transport.send(peer.nodeId, Transport.Lane.INTERACTIVE, createFrame(peer, List.of(), false));
+        });
     }
 
     private int sendPendingFrames() {
@@ -141,23 +185,25 @@ final class RaftChannel {
     }
 
     private void sendFrame(Peer peer) {
-        RaftFrame frame = createFrame(peer, peer.envelopes);
+        RaftFrame frame = createFrame(peer, peer.envelopes, false);
         List<Envelope> copies = peer.bypass.recordFrame(peer.envelopes, peer.queuedBytes, loop.getNanoTime());
         peer.envelopes = new ArrayList<>();
         peer.queuedBytes = 0;
         peer.hasRecentFrame = true;
         transport.send(peer.nodeId, Transport.Lane.REPLICATION, frame);
         if (!copies.isEmpty()) {
-            transport.send(peer.nodeId, Transport.Lane.INTERACTIVE, createFrame(peer, copies));
+            transport.send(peer.nodeId, Transport.Lane.INTERACTIVE, createFrame(peer, copies, false));
         }
     }
 
-    private RaftFrame createFrame(Peer peer, List<Envelope> envelopes) {
+    private RaftFrame createFrame(Peer peer, List<Envelope> envelopes, boolean requestsStorage) {
         return new RaftFrame(
                 bootId,
                 peer.bootId,
                 peer.isVerified ? rollbackDetector.getReportablePosition() : 0,
                 rollbackDetector.getPeerPosition(peer.nodeId),
-                envelopes);
+                envelopes,
+                peer.storedPosition,
+                requestsStorage ? Boolean.TRUE : null);
     }
 }

@@ -18,6 +18,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -95,7 +96,7 @@ final class RangeReconciler {
         this.random = random;
     }
 
-    RecoveryGate createGate(Replica replica) {
+    RecoveryGate createGate(Replica replica, BooleanSupplier isDiskWitnessed) {
         return new RecoveryGate() {
             @Override
             public boolean isRemoved(int replicaId) {
@@ -106,6 +107,11 @@ final class RangeReconciler {
                                         replica.getRaft().getLog().getLatestConfiguration(),
                                         known.configuration(),
                                         replicaId));
+            }
+
+            @Override
+            public boolean isDiskWitnessed() {
+                return isDiskWitnessed.getAsBoolean();
             }
 
             @Override

@@ -1,5 +1,6 @@
 package io.orthant.server.replica;
 
+import io.orthant.raft.Configuration;
 import io.orthant.raft.Member;
 import io.orthant.raft.RaftNode;
 import io.orthant.raft.StateLoss;
@@ -154,6 +155,7 @@ final class RecoveryController {
             remainingDataLossTicks--;
             replicas.forEach(this::applyDataLossOption);
         }
+        requestWitnesses();
         if (!areAllPeersVerified || !unconfirmedReplicas.isEmpty()) {
             verifyPeers();
             confirmReplicas();
@@ -177,6 +179,38 @@ final class RecoveryController {
             raft.retainHistory();
         }
         raft.setAcceptsStateLoss(acceptsDataLoss());
+    }
+
+    /**
+     * Returns whether the witnesses among the other voters are a quorum, or all of them. Every majority that an earlier disk of this
+     * node could join then contains one (journal/bug-replaced-node-returns.md). A learner does not wait, so that one cut
+     * link does not prevent a repair; an earlier disk can hold its replica ID only if the node was replaced during the move.
+     */
+    static boolean isDiskWitnessed(Replica replica, RaftChannel channel) {
+        Configuration configuration = replica.getRaft().getLog().getLatestConfiguration();
+        if (!configuration.hasVoter(replica.getRaft().getReplicaId())) {
+            return true;
+        }
+        List<String> voterNodeIds = listOtherVoterNodeIds(replica);
+        return voterNodeIds.stream().filter(channel::isWitness).count()
+                >= Math.min(configuration.getQuorumSize(), voterNodeIds.size());
+    }
+
+    private void requestWitnesses() {
+        replicas.stream()
+                .filter(replica -> replica.getRaft().isRecovering())
+                .flatMap(replica -> listOtherVoterNodeIds(replica).stream())
+                .distinct()
+                .filter(voterNodeId -> !channel.isWitness(voterNodeId))
+                .forEach(channel::requestStorage);
+    }
+
+    private static List<String> listOtherVoterNodeIds(Replica replica) {
+        return listMembers(replica).stream()
+                .filter(member -> member.isVoter()
+                        && member.replicaId() != replica.getRaft().getReplicaId())
+                .map(Member::nodeId)
+                .toList();
     }
 
     /** Two followers exchange no Raft messages, so without this a range's leader would be its only witness. */

@@ -221,6 +221,22 @@ public final class ReplicaHost implements ReplicaRegistry {
     }
 
     @Override
+    public DiskReport createDiskReport(List<Attestation> attestations) {
+        List<String> memberNodeIds = new ArrayList<>();
+        for (Attestation attestation : attestations) {
+            Replica replica = Objects.requireNonNull(replicas.get(attestation.rangeId()));
+            // An evaluated version may have the members of either configuration.
+            replica.getDescriptor().configuration().members().forEach(member -> memberNodeIds.add(member.nodeId()));
+            replica.getRaft()
+                    .getLog()
+                    .getLatestConfiguration()
+                    .members()
+                    .forEach(member -> memberNodeIds.add(member.nodeId()));
+        }
+        return getStore().getRollbackDetector().createDiskReport(memberNodeIds);
+    }
+
+    @Override
     public void foundCluster(Runnable onDurable) {
         if (!isStarted) {
             startTasks.add(() -> foundCluster(onDurable));
@@ -462,14 +478,14 @@ public final class ReplicaHost implements ReplicaRegistry {
                 }
             }
         };
-        channel = new RaftChannel(environment, transport, getStore().getRollbackDetector(), listener);
+        channel = new RaftChannel(environment, transport, getStore(), listener);
         recovery = new RecoveryController(this, replicas.values(), clusterNodeIds, acceptsDataLoss);
         recovery.awaitPeers(this::startReplicas);
     }
 
     @Override
     public RecoveryGate createRecoveryGate(Replica replica) {
-        return reconciler.createGate(replica);
+        return reconciler.createGate(replica, () -> RecoveryController.isDiskWitnessed(replica, getChannel()));
     }
 
     private RecoveryController getRecovery() {

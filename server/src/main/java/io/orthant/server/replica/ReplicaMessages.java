@@ -33,9 +33,17 @@ public final class ReplicaMessages {
      *
      * @param position the sender's durable log position; 0 until the recipient has echoed {@code bootId}
      * @param seenPosition the highest position that the sender has seen of the recipient
+     * @param storedPosition the highest one that it has fsynced on request, or 0; null from a release without such requests
+     * @param requestsStorage true asks the recipient to fsync {@code position} and then to answer
      */
     public record RaftFrame(
-            long bootId, long echoedBootId, long position, long seenPosition, List<Envelope> envelopes) {}
+            long bootId,
+            long echoedBootId,
+            long position,
+            long seenPosition,
+            List<Envelope> envelopes,
+            @OptionalField(1) @Nullable Long storedPosition,
+            @OptionalField(2) @Nullable Boolean requestsStorage) {}
 
     public record Envelope(long rangeId, int senderId, int recipientId, RaftMessage message) {}
 

@@ -3,8 +3,11 @@ package io.orthant.server.replica;
 import io.orthant.server.replica.LogRecords.PositionGap;
 import io.orthant.server.runtime.MachineMemory;
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -48,9 +51,18 @@ final class RollbackDetector {
     private final MemoryProof memoryProof;
     private final List<PositionGap> gaps;
     private final Map<String, Long> peerPositions;
+
+    /** By node ID, one position of the latest history that is known of that peer. It does not advance with each frame. */
+    private final Map<String, Long> peerHistoryPositions;
+
+    private final Map<String, Long> peerBootIds = new HashMap<>();
     private Map<String, Long> changedPeerPositions = new TreeMap<>();
     private boolean isProvisional;
     private long offset;
+
+    /** The position at this boot or at the last jump. Later ones belong to no other history of this node. */
+    private long historyStartPosition;
+
     private long durableSequence;
     private int volatileEvidenceCount;
 
@@ -60,6 +72,7 @@ final class RollbackDetector {
         this.machineMemory = machineMemory;
         gaps = new ArrayList<>(image == null ? List.of() : image.positionGaps());
         peerPositions = new TreeMap<>(image == null ? Map.of() : image.peerPositions());
+        peerHistoryPositions = new HashMap<>(peerPositions);
         durableSequence = sequence;
         long recoveredPosition = (image == null ? 0 : image.positionOffset()) + sequence;
         long storedPosition = machineMemory.loadValue();
@@ -72,6 +85,7 @@ final class RollbackDetector {
         long bootPosition = Math.max(
                 Math.max(recoveredPosition, storedPosition) + 1, TimeUnit.MILLISECONDS.toMicros(wallClockMillis));
         offset = bootPosition - sequence;
+        historyStartPosition = bootPosition;
         if (!isProvisional) {
             addGap(recoveredPosition, bootPosition + 1);
         }
@@ -136,8 +150,28 @@ final class RollbackDetector {
         return peerPositions.getOrDefault(nodeId, 0L);
     }
 
-    void recordPeerPosition(String nodeId, long position) {
-        if (position > getPeerPosition(nodeId)) {
+    /** Returns whether a peer that has stored {@code position} of this node thereby reveals its other disks as old. */
+    boolean isInCurrentHistory(long position) {
+        return position > historyStartPosition;
+    }
+
+    DiskReport createDiskReport(Collection<String> peerNodeIds) {
+        Map<String, Long> positions = new TreeMap<>();
+        for (String nodeId : peerNodeIds) {
+            Long position = peerHistoryPositions.get(nodeId);
+            if (position != null) {
+                positions.put(nodeId, position);
+            }
+        }
+        return new DiskReport(getPosition(), getGaps(), positions);
+    }
+
+    void recordPeerPosition(String nodeId, long bootId, long position) {
+        long advance = position - getPeerPosition(nodeId);
+        if (advance > 0) {
+            if (!Objects.equals(peerBootIds.put(nodeId, bootId), bootId) || advance >= SKIPPED_POSITION_COUNT) {
+                peerHistoryPositions.put(nodeId, position);
+            }
             peerPositions.put(nodeId, position);
             changedPeerPositions.put(nodeId, position);
         }
@@ -160,7 +194,8 @@ final class RollbackDetector {
         if (isAhead) {
             addGap(getPosition(), seenPosition + SKIPPED_POSITION_COUNT);
             offset = seenPosition + SKIPPED_POSITION_COUNT - durableSequence;
-        } else if (!gaps.removeIf(gap -> gap.afterPosition() < seenPosition && seenPosition < gap.beforePosition())) {
+            historyStartPosition = getPosition();
+        } else if (!gaps.removeIf(gap -> gap.contains(seenPosition))) {
             return null;
         }
         volatileEvidenceCount++;

@@ -91,7 +91,13 @@ abstract class ReplicaHostFixture {
                     .filter(envelope -> !isDropped.test(receiverNodeId, envelope))
                     .toList();
             return new RaftFrame(
-                    frame.bootId(), frame.echoedBootId(), frame.position(), frame.seenPosition(), envelopes);
+                    frame.bootId(),
+                    frame.echoedBootId(),
+                    frame.position(),
+                    frame.seenPosition(),
+                    envelopes,
+                    frame.storedPosition(),
+                    frame.requestsStorage());
         });
     }
 

@@ -245,11 +245,17 @@ class AbandonedHistoryScenarioTest {
         // No append reveals the conflict, so reads may fail.
         simulation
                 .getNetwork()
-                .setRewriter((_, receiverNodeId, message) -> receiverNodeId.equals("n1")
-                                && message instanceof RaftFrame frame
-                        ? new RaftFrame(
-                                frame.bootId(), frame.echoedBootId(), frame.position(), frame.seenPosition(), List.of())
-                        : message);
+                .setRewriter((_, receiverNodeId, message) ->
+                        receiverNodeId.equals("n1") && message instanceof RaftFrame frame
+                                ? new RaftFrame(
+                                        frame.bootId(),
+                                        frame.echoedBootId(),
+                                        frame.position(),
+                                        frame.seenPosition(),
+                                        List.of(),
+                                        frame.storedPosition(),
+                                        frame.requestsStorage())
+                                : message);
         cluster.getNode("n1").start();
         simulation.runFor(Duration.ofSeconds(3));
         List<List<Long>> answers = new ArrayList<>();

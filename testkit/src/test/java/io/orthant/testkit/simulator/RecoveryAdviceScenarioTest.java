@@ -33,11 +33,17 @@ class RecoveryAdviceScenarioTest {
         // Without appends, the learner stores its snapshot and does not finish its recovery.
         simulation
                 .getNetwork()
-                .setRewriter((_, receiverNodeId, message) -> receiverNodeId.equals("n4")
-                                && message instanceof RaftFrame frame
-                        ? new RaftFrame(
-                                frame.bootId(), frame.echoedBootId(), frame.position(), frame.seenPosition(), List.of())
-                        : message);
+                .setRewriter((_, receiverNodeId, message) ->
+                        receiverNodeId.equals("n4") && message instanceof RaftFrame frame
+                                ? new RaftFrame(
+                                        frame.bootId(),
+                                        frame.echoedBootId(),
+                                        frame.position(),
+                                        frame.seenPosition(),
+                                        List.of(),
+                                        frame.storedPosition(),
+                                        frame.requestsStorage())
+                                : message);
         simulation.runFor(Duration.ofSeconds(1));
         cluster.getNodes().forEach(node -> node.getMachine().cutPower());
         simulation.getNetwork().setRewriter((_, _, message) -> message);

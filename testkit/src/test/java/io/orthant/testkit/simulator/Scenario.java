@@ -116,7 +116,9 @@ final class Scenario {
                                         .map(envelope ->
                                                 rewriter.rewriteEnvelope(senderNodeId, receiverNodeId, envelope))
                                         .filter(Objects::nonNull)
-                                        .toList())
+                                        .toList(),
+                                frame.storedPosition(),
+                                frame.requestsStorage())
                         : message);
     }
 
