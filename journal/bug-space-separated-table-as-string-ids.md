@@ -16,7 +16,7 @@
 
 The commands for users have no format option, and must read a text export of names such as `Ann Lee`. Refusing every space there would break that documented use.
 
-**Limit.** For those commands, `ann 5` is still one ID.
+**Limit.** For those commands, `ann 5` stayed one ID until a [later fix](bug-deletion-of-space-separated-rows.md).
 
 **Cost.** A list of IDs that mostly have spaces needs `--format ids` or the header `user_id`. So does, with the header only, the deletion of IDs such as `ann 2027-01-09`.
 

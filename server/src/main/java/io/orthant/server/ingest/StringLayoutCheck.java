@@ -27,10 +27,6 @@ final class StringLayoutCheck {
     private static final Pattern COMMON_NOUN = Pattern.compile("(?i)(name|" + ENTITY_NAMES + ")s?");
     private static final Pattern VALUE_WORD = Pattern.compile("^[0-9]|@");
 
-    /** A date with an optional time, an email address without angle brackets, or a UUID or hash. */
-    private static final Pattern COMPLETE_VALUE = Pattern.compile(
-            "([0-9]{4}([-/.][0-9]{1,2}){2}|([0-9]{1,2}[-/.]){2}[0-9]{4})(T.*)?|[^<@]+@[^>@]+|[-0-9a-fA-F]{32,}");
-
     private static final Pattern CSV_SYNTAX = Pattern.compile("[,;]|^\\h*\".*\"\\h*$");
     private static final Pattern SEPARATOR = Pattern.compile("[,;|]");
 
@@ -124,16 +120,10 @@ final class StringLayoutCheck {
         }
     }
 
-    /** A list of users has no format to choose, and may be a text export. So it needs more evidence than a space. */
+    /** Only the format {@code ids} states that each line is one ID. */
     private static boolean mayHaveColumns(String line, TableUsage usage) {
-        List<String> words = List.of(line.strip().split("\\h+"));
-        return words.size() > 1
-                && switch (usage) {
-                    case CSV_IMPORT -> true;
-                    case ID_IMPORT -> false;
-                    case USER_DELETION, USER_UNSUPPRESSION ->
-                        words.stream().anyMatch(COMPLETE_VALUE.asMatchPredicate());
-                };
+        return usage != TableUsage.ID_IMPORT
+                && List.of(line.strip().split("\\h+")).size() > 1;
     }
 
     /** An ID such as {@code uid 17} has a number or an address, or repeats its prefix. One such as {@code Guest User} has only nouns. */

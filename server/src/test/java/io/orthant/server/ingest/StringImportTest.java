@@ -199,6 +199,8 @@ class StringImportTest {
                 "ann 2027-01-09\nbob 2027-01-10",
                 "ann 1/9/2027\nbob\ncy 1/10/2027",
                 "ann@example.org 5",
+                "ann 1799524740\nbob 1799524741",
+                "ann Jan 9 2027",
                 "17 550e8400-e29b-41d4-a716-446655440000"
             })
     void refusesATableWithSingleSpacesAndNoHeader(String text) throws IOException {
@@ -220,7 +222,7 @@ class StringImportTest {
         assertThatThrownBy(() -> readTable(text, "a", TableUsage.CSV_IMPORT))
                 .hasMessageContaining("set the format to ids");
 
-        readTable(text, "a", TableUsage.USER_DELETION);
+        readTable("user_id\n" + text, "a", TableUsage.USER_DELETION);
         readTable("Ann Lee\n bob \n", "b", TableUsage.CSV_IMPORT);
         assertThat(tags).isEqualTo(Map.of("a", Set.of(text.split("\n")), "b", Set.of("Ann Lee", "bob")));
     }
