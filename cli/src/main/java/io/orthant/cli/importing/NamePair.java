@@ -17,14 +17,25 @@ final class NamePair {
     private static final Pattern HEXADECIMAL_DIGITS = Pattern.compile("(?i)((?!add|del|drop)[0-9a-f])*+");
 
     /** A UUID, a hash or a ULID. */
-    private static final Pattern IDENTIFIER = Pattern.compile("(?<![0-9A-Za-z])"
+    static final Pattern IDENTIFIER = Pattern.compile("(?<![0-9A-Za-z])"
             + "(\\p{XDigit}{8}(-\\p{XDigit}{4}){2,3}(-\\p{XDigit}{12})?|\\p{XDigit}{8,}|01[A-Z][0-9A-Za-z]{4,})"
             + "(?![0-9A-Za-z])");
 
     /** The rests of two tokens after the digit that a counter increments, with {@code /} between them. {@code split} widens its suffix at {@code z}. */
     private static final Pattern CARRY = Pattern.compile("z*/a*|f*/0*");
 
-    private static final Pattern PARTITION_VALUE = Pattern.compile("(?<==)[^/=]*(?=/)");
+    static final Pattern PARTITION_VALUE = Pattern.compile("(?<==)[^/=]*(?=/)");
+
+    /** The key of a partition whose values are not times, directly before its value. */
+    static final Pattern BEFORE_PLAIN_PARTITION_VALUE =
+            Pattern.compile("(?i)(^|/)(?![^/]*(time|date|month|day|hour|hh|period)|(t|ts|dt|ds|h|hr)=)[^/=]+=$");
+
+    /** Group 1 is the directory, and group 2 identifies the job. */
+    private static final Pattern SPARK_PART = Pattern.compile(
+            "(.*/|)part-[0-9]{5,}-(tid-[0-9]+|\\p{XDigit}{8}(-\\p{XDigit}{4}){3}-\\p{XDigit}{12})[^/]*");
+
+    /** The rest of the name of a file that a later Hive job has added, from within its task number on. */
+    private static final Pattern HIVE_COPY_REST = Pattern.compile("[0-9]+_[0-9]+_copy_[^/]*");
 
     /** Its first field is not the most significant one. */
     private static final Pattern YEAR_LAST_DATE = Pattern.compile("(?<![0-9]|[0-9][-._/])"
@@ -63,7 +74,7 @@ final class NamePair {
     NamePair(String first, String second) {
         this.first = first;
         this.second = second;
-        mismatchIndex = Math.max(0, Arrays.mismatch(first.toCharArray(), second.toCharArray()));
+        mismatchIndex = findMismatch(first, second);
         int numberIndex = mismatchIndex;
         while (numberIndex > 0 && isDigitAt(first, numberIndex - 1)) {
             numberIndex--;
@@ -75,6 +86,10 @@ final class NamePair {
         secondHexadecimal = readMatch(HEXADECIMAL_DIGITS, second, numberIndex);
     }
 
+    static int findMismatch(String first, String second) {
+        return Math.max(0, Arrays.mismatch(first.toCharArray(), second.toCharArray()));
+    }
+
     /** Returns the letters and digits from {@code offset} on. */
     static String readToken(String name, int offset) {
         return readMatch(TOKEN, name, offset);
@@ -82,6 +97,21 @@ final class NamePair {
 
     /** Returns whether the names show that {@code first} precedes {@code second}. */
     boolean isAscending() {
+        return hasAscendingDifference() && !isOfSeparateJobs() && !FieldSignificance.mayBeOutweighed(first, second);
+    }
+
+    /** The task numbers of jobs that have appended to one directory do not order these jobs. */
+    private boolean isOfSeparateJobs() {
+        Matcher firstPart = SPARK_PART.matcher(first);
+        Matcher secondPart = SPARK_PART.matcher(second);
+        if (firstPart.matches() && secondPart.matches()) {
+            return firstPart.group(1).equals(secondPart.group(1))
+                    && !firstPart.group(2).equals(secondPart.group(2));
+        }
+        return HIVE_COPY_REST.matcher(first.substring(mismatchIndex)).matches();
+    }
+
+    private boolean hasAscendingDifference() {
         MatchResult firstDate = findAtMismatch(YEAR_LAST_DATE, first);
         MatchResult secondDate = findAtMismatch(YEAR_LAST_DATE, second);
         if (firstDate != null && secondDate != null) {
@@ -98,7 +128,15 @@ final class NamePair {
         boolean hasLongerNumberFirst = !secondNumber.isEmpty()
                 && firstNumber.length() > secondNumber.length()
                 && compareNumbers(firstNumber, secondNumber, 10) >= 0;
-        return (hasLongerNumberFirst || hasLongerHexadecimalFirst() || hasTrailingFieldsFirst()) && !isAscending();
+        return (hasLongerNumberFirst || hasLongerHexadecimalFirst() || hasTrailingFieldsFirst())
+                && !hasAscendingDifference()
+                && (mayBeInTextOrder() || !FieldSignificance.mayBeOutweighed(second, first));
+    }
+
+    /** Some locales ignore punctuation when they sort. */
+    private boolean mayBeInTextOrder() {
+        return first.compareTo(second) < 0
+                || first.replaceAll("\\p{Punct}| ", "").compareTo(second.replaceAll("\\p{Punct}| ", "")) <= 0;
     }
 
     private boolean hasAscendingNumbers() {
@@ -126,9 +164,14 @@ final class NamePair {
         boolean isDatePart = BEFORE_MONTH_OR_DAY.matcher(prefix).find() && secondNumber.length() <= 2;
         boolean mayBeFraction =
                 secondNumber.startsWith("0") || (BEFORE_FRACTION.matcher(prefix).find() && !isDatePart);
-        boolean mayBeTimes = (firstNumber.length() > 1 && secondNumber.length() > firstNumber.length() + 1)
-                || (COMPACT_TIMESTAMP.matcher(firstNumber).matches()
-                        && COMPACT_TIMESTAMP.matcher(secondNumber).matches());
+        boolean isPlainPartition = BEFORE_PLAIN_PARTITION_VALUE.matcher(prefix).find()
+                && first.startsWith("/", prefix.length() + firstNumber.length())
+                && second.startsWith("/", prefix.length() + secondNumber.length())
+                && !COMPACT_TIMESTAMP.matcher(secondNumber).matches();
+        boolean mayBeTimes =
+                (!isPlainPartition && firstNumber.length() > 1 && secondNumber.length() > firstNumber.length() + 1)
+                        || (COMPACT_TIMESTAMP.matcher(firstNumber).matches()
+                                && COMPACT_TIMESTAMP.matcher(secondNumber).matches());
         String firstToken = readToken(first, prefix.length());
         String secondToken = readToken(second, prefix.length());
         boolean mayBeIdentifiers = firstToken.length() == secondToken.length()
@@ -220,9 +263,13 @@ final class NamePair {
 
     /** Returns the match of {@code pattern} that contains {@code mismatchIndex} or ends at it, or null. */
     private @Nullable MatchResult findAtMismatch(Pattern pattern, String name) {
+        return findAtIndex(pattern, name, mismatchIndex);
+    }
+
+    static @Nullable MatchResult findAtIndex(Pattern pattern, String name, int index) {
         return pattern.matcher(name)
                 .results()
-                .filter(match -> match.start() <= mismatchIndex && mismatchIndex <= match.end())
+                .filter(match -> match.start() <= index && index <= match.end())
                 .findFirst()
                 .orElse(null);
     }

@@ -64,7 +64,8 @@ final class SourceList implements Closeable {
         if (textOrder != null && !sources.stream().filter(Source::isRepeatable).allMatch(settings::isAddOnly)) {
             throw new IllegalArgumentException(textOrder
                     + ", as a shell pattern sorts them, so the rows of an op column would not apply in the order of these"
-                    + " numbers; pass the directory, list the files in ascending order, or import them one at a time");
+                    + " numbers; pass the directory, list the files in ascending order, or import them one at a time;"
+                    + " if the names are dates with the year last, import them one at a time");
         }
     }
 

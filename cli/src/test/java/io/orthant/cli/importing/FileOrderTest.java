@@ -22,6 +22,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class FileOrderTest {
     private static final int FILE_COUNT = 400;
@@ -138,7 +139,12 @@ class FileOrderTest {
                 "snapshot.csv changes-1.csv",
                 "remove-1.csv add-2.csv",
                 "changes.csv.1 changes.csv",
-                "2027-1-9.csv 2027-01-10.csv"
+                "2027-1-9.csv 2027-01-10.csv",
+                "31-janvier-2027.csv 1-février-2027.csv",
+                "000000_0_copy_1 000001_0",
+                "time=12/0.csv time=1040/0.csv",
+                "part-00000-9f2c1d7e-9b1a-4c55-8e21-0a1b2c3d4e5f-c000.csv part-00000-3f2c1d7e-9b1a-4c55-8e21-0a1b2c3d4e5f-c000.csv",
+                "part-00001-3f2c1d7e-9b1a-4c55-8e21-0a1b2c3d4e5f-c000.csv part-00000-9f2c1d7e-9b1a-4c55-8e21-0a1b2c3d4e5f-c000.csv"
             })
     void reportsNamesThatLeaveTheOrderOpen(String names) {
         List<FileOrder.Ambiguity<String>> ambiguities = new ArrayList<>();
@@ -243,7 +249,16 @@ class FileOrderTest {
     @ValueSource(
             strings = {
                 "part-00009-3f2c1d7e-9b1a-4c55-8e21-0a1b2c3d4e5f-c000.snappy.parquet part-00010-3f2c1d7e-9b1a-4c55-8e21-0a1b2c3d4e5f-c000.snappy.parquet",
-                "000000_0 000000_0_copy_1 000000_0_copy_2 000001_0",
+                "000000_0 000000_0_copy_1 000000_0_copy_2",
+                "000000_0 000000_1 000001_0",
+                "store=5/0.csv store=12/0.csv store=1040/0.csv",
+                "day=1/part-00001-9f2c1d7e-9b1a-4c55-8e21-0a1b2c3d4e5f.c000.csv day=2/part-00000-3f2c1d7e-9b1a-4c55-8e21-0a1b2c3d4e5f.c000.csv",
+                "year=2026/month=12/day=31/7.csv year=2027/month=1/day=30/5.csv year=2027/month=2/day=1/3.csv",
+                "data_1_7_3.csv.gz data_2_1_0.csv.gz data_2_2_0.csv.gz",
+                "part-1-7 part-2-3 part-10-1",
+                "t+1+20.csv t+2+10.csv",
+                "1_add.csv 2_remove.csv 3_add.csv",
+                "1_2027-01-31.csv 2_2027-02-01.csv",
                 "city=Bern/0.csv city=Den%20Haag/0.csv city=Den/0.csv city=Zürich/0.csv city=__HIVE_DEFAULT_PARTITION__/0.csv",
                 "hour=2/0.csv hour=10/0.csv hour=__HIVE_DEFAULT_PARTITION__/0.csv",
                 "region=eu-west-1/0.csv region=us-east-1/0.csv region=us-east-2/0.csv region=us/0.csv",
@@ -266,6 +281,138 @@ class FileOrderTest {
         List<String> expected = List.of(names.split(" "));
 
         assertThat(sortUnambiguously(expected.reversed())).isEqualTo(expected);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "dd-MM-yyyy",
+                "d.M.yy",
+                "MM-dd-yy",
+                "M_d_yyyy",
+                "dd/MM/yyyy",
+                "ddMMyyyy",
+                "ddMMyyyyHHmmss",
+                "MMddyyyyHHmm",
+                "d-MMMM-yyyy",
+                "dd MMMM yyyy",
+                "ddMMMyyyy",
+                "ddMMMyy",
+                "MMM d, yyyy",
+                "MM-yyyy",
+                "MMyyyy",
+                "'Q'Q-yyyy",
+                "DDD-yyyy",
+                "ddMM-yyyy",
+                "HHmm_yyyy-MM-dd",
+                "HH-mm_dd-MM-yyyy",
+                "yyyy-MM-dd_hh-mma",
+                "yyyyMMdd_hhmmssa",
+                "yyyy-MM-dd h:mm a",
+                "'dt='MMM-dd-yyyy/0",
+                "'dt='dd-MM-yyyy/0",
+                "'year='yyyy/'month='MMMM/0",
+                "'day='d/'month='M/'year='yyyy/0"
+            })
+    void sortsOrReportsTimesWhoseFirstFieldIsNotTheMostSignificant(String pattern) {
+        for (List<String> expected : generateTimeNames(pattern)) {
+            assertSortedOrReported(expected);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "yyyy-MM-dd",
+                "yyyy/MM/dd",
+                "yyyyMMdd",
+                "yyyyMM",
+                "yyyy-MM",
+                "yyyy-MM/dd",
+                "yyyy-'Q'Q",
+                "yyyyMMddHHmmss",
+                "yyyyMMdd_HHmmss",
+                "yyyy-MM-dd'T'HH:mm:ss'Z'",
+                "yyyy-MM-dd_HH-mm-ss",
+                "yyyy-MM-dd--HH/'part-0-0'",
+                "yyyy/MM/dd/HH/'events-1-'yyyy-MM-dd-HH-mm-ss",
+                "'dt='yyyy-MM-dd/'hour='HH/mm",
+                "'year='yyyy/'month='M/'day='d/0"
+            })
+    void sortsTimesThatStartWithTheYear(String pattern) {
+        for (List<String> expected : generateTimeNames(pattern)) {
+            assertThat(sortUnambiguously(expected.reversed())).isEqualTo(expected);
+        }
+    }
+
+    /** Returns lists of names in the order of their times. The gaps vary from a minute to a year. */
+    private static List<List<String>> generateTimeNames(String pattern) {
+        DateTimeFormatter formatter =
+                DateTimeFormatter.ofPattern(pattern, Locale.ENGLISH).withZone(ZoneOffset.UTC);
+        List<String> stems = List.of("", "crm_", "2027/", "batch1/", "ga4_", "crm_v2_", "s3-");
+        Random random = new Random(1);
+        List<List<String>> nameLists = new ArrayList<>();
+        for (int round = 0; round < 500; round++) {
+            String stem = stems.get(round % stems.size());
+            int maxGapSeconds = 64 << random.nextInt(20);
+            nameLists.add(Stream.iterate(
+                            Instant.ofEpochSecond(1_790_000_000L + random.nextInt(30_000_000)),
+                            time -> time.plusSeconds(1L + random.nextInt(maxGapSeconds)))
+                    .limit(random.nextInt(2, 6))
+                    .map(time -> stem + formatter.format(time) + ".csv")
+                    .distinct()
+                    .toList());
+        }
+        return nameLists;
+    }
+
+    private static void assertSortedOrReported(List<String> expected) {
+        List<FileOrder.Ambiguity<String>> ambiguities = new ArrayList<>();
+        List<String> sorted = FileOrder.sortByName(expected, name -> name, ambiguities::add);
+        if (ambiguities.isEmpty()) {
+            assertThat(sorted).isEqualTo(expected);
+        }
+    }
+
+    @Test
+    void acceptsArgumentsWithTheYearLastInAnOrderOfNoShellPattern() {
+        assertThat(FileOrder.findTextOrder(List.of(Path.of("12-31-2026.csv"), Path.of("1-1-2027.csv"))))
+                .isNull();
+        // The order of a locale that ignores punctuation.
+        assertThat(FileOrder.findTextOrder(List.of(Path.of("10-1-2027.csv"), Path.of("1-30-2027.csv"))))
+                .isNotNull();
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void sortsOrReportsDatesWithoutAYear() {
+        assertSortedOrReported(List.of("3101.csv", "0102.csv"));
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void sortsOrReportsTimesOfDifferentZones() {
+        assertSortedOrReported(List.of("2026-10-25T02:30+02:00.csv", "2026-10-25T02:10+01:00.csv"));
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void sortsOrReportsRandomIdentifiersOfSeparateJobs() {
+        assertSortedOrReported(List.of(
+                "9f2c1d7e-9b1a-4c55-8e21-0a1b2c3d4e5f.parquet", "3f2c1d7e-9b1a-4c55-8e21-0a1b2c3d4e5f.parquet"));
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void sortsOrReportsPartitionsThatNameSteps() {
+        assertSortedOrReported(List.of("load=initial/0.csv", "load=delta/0.csv"));
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void findsDatesOfOneWidthThatAShellPatternReverses() {
+        assertThat(FileOrder.findTextOrder(List.of(Path.of("01-02-2027.csv"), Path.of("31-01-2027.csv"))))
+                .isNotNull();
     }
 
     @Test
