@@ -7,8 +7,10 @@ import io.orthant.server.coordinator.write.CursorResult;
 import io.orthant.server.replica.Cursors.Cursor;
 import io.orthant.server.replica.RangeDescriptor;
 import io.orthant.server.simulated.SimulatedDisk;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A cursor's reader learns of each recovery that may have lost writes, and of nothing else. */
 class CursorRecoveryScenarioTest {
@@ -35,17 +37,32 @@ class CursorRecoveryScenarioTest {
         scenario.placeRange(RIGHT_RANGE_ID, List.of("n4", "n5", "n6"));
         for (int lossIndex = 0; lossIndex < 2; lossIndex++) {
             long earlierGeneration = readCursor().lossGeneration();
-            for (String nodeId : List.of("n4", "n5")) {
-                eraseDisk(nodeId);
-                scenario.getNode(nodeId).restart(true);
-            }
-            scenario.cluster.clearReplicaHistory();
-            startNodes();
+            acceptLossOfDisks(List.of("n4", "n5"));
 
             assertThat(RangeDescriptor.hasReconciliationBetween(
                             earlierGeneration, readCursor().lossGeneration()))
                     .isTrue();
         }
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void lossGenerationRisesAfterAnEarlierLossWithAFastClock() {
+        scenario.splitRange(RIGHT_RANGE_ID);
+        scenario.placeRange(RIGHT_RANGE_ID, List.of("n4", "n5", "n6"));
+        List<String> fastNodeIds = List.of("n1", "n2");
+        long skewMillis = Duration.ofHours(1).toMillis();
+        fastNodeIds.forEach(nodeId -> scenario.getNode(nodeId).getMachine().shiftWallClock(skewMillis));
+        acceptLossOfDisks(fastNodeIds);
+        fastNodeIds.forEach(nodeId -> scenario.getNode(nodeId).getMachine().shiftWallClock(-skewMillis));
+        long earlierGeneration = readCursor().lossGeneration();
+
+        acceptLossOfDisks(List.of("n4", "n5"));
+
+        assertThat(RangeDescriptor.hasReconciliationBetween(
+                        earlierGeneration, readCursor().lossGeneration()))
+                .as("loss_generation has risen from %d", earlierGeneration)
+                .isTrue();
     }
 
     @Test
@@ -60,6 +77,15 @@ class CursorRecoveryScenarioTest {
         startNodes();
 
         assertThat(readCursor()).isEqualTo(earlier);
+    }
+
+    private void acceptLossOfDisks(List<String> nodeIds) {
+        for (String nodeId : nodeIds) {
+            eraseDisk(nodeId);
+            scenario.getNode(nodeId).restart(true);
+        }
+        scenario.cluster.clearReplicaHistory();
+        startNodes();
     }
 
     private void eraseDisk(String nodeId) {
