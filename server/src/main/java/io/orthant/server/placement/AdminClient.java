@@ -42,6 +42,7 @@ final class AdminClient implements ClusterAdmin {
     private final Membership membership;
     private final DirectorySync sync;
     private final RangeSurveyor surveyor;
+    private final LinkSurveyor linkSurveyor;
     private final MetadataExchange exchange;
     private final Runnable onFounded;
     private final Map<Long, CompletableFuture<AdminReply>> resultsByRequestId = new HashMap<>();
@@ -53,6 +54,7 @@ final class AdminClient implements ClusterAdmin {
             Membership membership,
             DirectorySync sync,
             RangeSurveyor surveyor,
+            LinkSurveyor linkSurveyor,
             MetadataExchange exchange,
             Runnable onFounded) {
         this.onFounded = onFounded;
@@ -62,6 +64,7 @@ final class AdminClient implements ClusterAdmin {
         this.membership = membership;
         this.sync = sync;
         this.surveyor = surveyor;
+        this.linkSurveyor = linkSurveyor;
         this.exchange = exchange;
     }
 
@@ -141,13 +144,7 @@ final class AdminClient implements ClusterAdmin {
     public CompletableFuture<StopSafety> checkSafeToStop(String nodeId) {
         return runAsMember(() -> {
             requireValid(directory.findMember(nodeId) != null, "node_id " + nodeId + " is not a member of the cluster");
-            return surveyor.surveyRanges(true).thenApply(ranges -> {
-                List<Long> blockingRangeIds = ranges.stream()
-                        .filter(range -> dependsOnNode(range, nodeId))
-                        .map(range -> range.descriptor().getRangeId())
-                        .toList();
-                return new StopSafety(blockingRangeIds.isEmpty(), blockingRangeIds);
-            });
+            return surveyor.surveyRanges(true).thenCompose(ranges -> checkRanges(ranges, nodeId));
         });
     }
 
@@ -220,13 +217,39 @@ final class AdminClient implements ClusterAdmin {
                         .record(Duration.ofNanos(environment.loop().getNanoTime() - startNanos)));
     }
 
-    private static boolean dependsOnNode(RangeInfo range, String nodeId) {
-        long otherInSyncCount = range.inSyncNodeIds().stream()
+    /** A leader's in-sync list proves only its own links, so those between its possible successors are surveyed. */
+    private CompletableFuture<StopSafety> checkRanges(List<RangeInfo> ranges, String nodeId) {
+        List<List<String>> successorGroups = ranges.stream()
+                .filter(range -> nodeId.equals(range.leaderNodeId()))
+                .map(range -> listOtherInSyncVoters(range, nodeId))
+                .toList();
+        return linkSurveyor.surveyLinks(successorGroups).thenApply(links -> {
+            List<Long> blockingRangeIds = ranges.stream()
+                    .filter(range -> dependsOnNode(range, nodeId, links))
+                    .map(range -> range.descriptor().getRangeId())
+                    .toList();
+            return new StopSafety(blockingRangeIds.isEmpty(), blockingRangeIds);
+        });
+    }
+
+    private static boolean dependsOnNode(RangeInfo range, String nodeId, LinkSurveyor.Links links) {
+        List<String> voterNodeIds = listOtherInSyncVoters(range, nodeId);
+        int quorumSize = range.descriptor().configuration().getQuorumSize();
+        if (!nodeId.equals(range.leaderNodeId())) {
+            return range.getVoterNodeIds().contains(nodeId) && voterNodeIds.size() < quorumSize;
+        }
+        return voterNodeIds.stream()
+                .noneMatch(candidate -> voterNodeIds.stream()
+                                .filter(voter -> voter.equals(candidate) || links.areConnected(candidate, voter))
+                                .count()
+                        >= quorumSize);
+    }
+
+    private static List<String> listOtherInSyncVoters(RangeInfo range, String nodeId) {
+        return range.inSyncNodeIds().stream()
                 .filter(other ->
                         !other.equals(nodeId) && range.getVoterNodeIds().contains(other))
-                .count();
-        return range.getVoterNodeIds().contains(nodeId)
-                && otherInSyncCount < range.descriptor().configuration().getQuorumSize();
+                .toList();
     }
 
     private CompletableFuture<Void> sendCommand(AdminCommand command, Duration timeout) {

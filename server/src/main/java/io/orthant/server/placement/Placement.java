@@ -34,6 +34,7 @@ public final class Placement {
     private final ReplicaMonitor monitor;
     private final DirectorySync sync;
     private final RangeSurveyor surveyor;
+    private final LinkSurveyor linkSurveyor;
     private final MetadataExchange exchange;
     private final AdminClient admin;
     private final DirectoryView view;
@@ -52,11 +53,20 @@ public final class Placement {
         monitor = new ReplicaMonitor(environment, replicas, directory, membership);
         sync = new DirectorySync(environment, transport, directory, membership, monitor::reportLedRanges);
         surveyor = new RangeSurveyor(environment, transport, directory, sync);
+        linkSurveyor = new LinkSurveyor(environment, transport);
         view = new DirectoryView(
                 directory, sync, () -> membership.hasJoined() && replicas.hasCaughtUp(), membership::getClusterId);
         exchange = new MetadataExchange(environment, transport, directory, store, sync);
         admin = new AdminClient(
-                environment, transport, directory, membership, sync, surveyor, exchange, view::updateReadiness);
+                environment,
+                transport,
+                directory,
+                membership,
+                sync,
+                surveyor,
+                linkSurveyor,
+                exchange,
+                view::updateReadiness);
     }
 
     /** Gives the transport the stored cluster ID and addresses, so call it on the loop before the replicas start. */
@@ -71,6 +81,10 @@ public final class Placement {
         transport.register(NodeReport.class, this::handleReport);
         transport.register(AdminRequest.class, this::handleCommand);
         transport.register(SurveyRequest.class, this::handleSurvey);
+        transport.register(SurveyReply.class, (senderNodeId, reply) -> {
+            surveyor.handleReply(senderNodeId, reply);
+            linkSurveyor.handleReply(senderNodeId, reply);
+        });
         transport.register(RelayedMessage.class, this::handleRelayedMessage);
         transport.register(SplitRefusal.class, (_, refusal) -> {
             Controller current = findController();
@@ -174,7 +188,9 @@ public final class Placement {
 
     private void handleSurvey(String senderNodeId, SurveyRequest request) {
         Controller current = findController();
-        if (!request.isForController()) {
+        if (request.peerNodeIds() != null) {
+            linkSurveyor.handleRequest(senderNodeId, request.surveyId(), request.peerNodeIds());
+        } else if (!request.isForController()) {
             if (current != null) {
                 // No node reports a range during a leadership transfer, and the sender's route may predate a finished
                 // command.
@@ -182,9 +198,10 @@ public final class Placement {
             }
             List<RangeInfo> ranges =
                     monitor.reportLedRanges().stream().map(RangeReport::range).toList();
-            transport.send(senderNodeId, Lane.INTERACTIVE, new SurveyReply(request.surveyId(), ranges));
+            transport.send(senderNodeId, Lane.INTERACTIVE, new SurveyReply(request.surveyId(), ranges, null));
         } else if (current != null && current.hasHeardFromAll()) {
-            transport.send(senderNodeId, Lane.INTERACTIVE, new SurveyReply(request.surveyId(), current.listRanges()));
+            transport.send(
+                    senderNodeId, Lane.INTERACTIVE, new SurveyReply(request.surveyId(), current.listRanges(), null));
         }
     }
 }

@@ -144,10 +144,21 @@ public final class PlacementMessages {
     /** Tells a leader to split its range at a point of its own choice, if there is a useful one. */
     public record FindSplitDirective(long rangeId, long generation, SplitReason reason) implements RelayableMessage {}
 
-    /** Asks a node for the ranges that it leads, or, with {@code isForController}, the controller for all. */
-    public record SurveyRequest(long surveyId, boolean isForController) {}
+    /**
+     * Asks a node for the ranges that it leads, or, with {@code isForController}, the controller for all.
+     *
+     * @param peerNodeIds if not null, asks instead which of these nodes the receiver can reach
+     */
+    public record SurveyRequest(
+            long surveyId,
+            boolean isForController,
+            @OptionalField(1) @Nullable List<String> peerNodeIds) {}
 
-    public record SurveyReply(long surveyId, List<RangeInfo> ranges) {}
+    /** {@code reachedNodeIds} is null if the request had no {@code peerNodeIds}, or the sender's release ignores them. */
+    public record SurveyReply(
+            long surveyId,
+            List<RangeInfo> ranges,
+            @OptionalField(1) @Nullable List<String> reachedNodeIds) {}
 
     public record MetadataRequest(long roundId, long metadataVersion) {}
 

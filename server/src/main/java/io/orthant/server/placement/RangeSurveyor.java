@@ -51,7 +51,6 @@ final class RangeSurveyor {
     }
 
     void start() {
-        transport.register(SurveyReply.class, this::handleReply);
         transport.addDisconnectListener(nodeId -> markAnswered(running, nodeId));
     }
 
@@ -120,7 +119,7 @@ final class RangeSurveyor {
             }
         });
         if (!survey.isDirect) {
-            sync.sendToController(new SurveyRequest(survey.id, true));
+            sync.sendToController(new SurveyRequest(survey.id, true, null));
             return;
         }
         Set<String> nodeIds = new TreeSet<>();
@@ -129,13 +128,13 @@ final class RangeSurveyor {
         for (String nodeId : nodeIds) {
             // A node that is marked as down is asked, since the mark may be stale, but only awaited if a range lacks a
             // leader.
-            if (transport.send(nodeId, Lane.INTERACTIVE, new SurveyRequest(survey.id, false))) {
+            if (transport.send(nodeId, Lane.INTERACTIVE, new SurveyRequest(survey.id, false, null))) {
                 survey.silentNodeIds.add(nodeId);
             }
         }
     }
 
-    private void handleReply(String senderNodeId, SurveyReply reply) {
+    void handleReply(String senderNodeId, SurveyReply reply) {
         Survey survey = running;
         if (survey == null || survey.id != reply.surveyId()) {
             return;

@@ -3,7 +3,7 @@ package io.orthant.server.placement;
 import java.util.List;
 
 /**
- * Whether every range keeps an in-sync majority without a given node.
+ * Whether every range keeps a connected, in-sync majority without a given node.
  *
  * @param blockingRangeIds the ranges that would not; -1 is the system range
  */

@@ -228,7 +228,7 @@ public final class ClusterEndpoints {
                                 .map(rangeId -> (rangeId == RangeDescriptor.SYSTEM_RANGE_ID
                                                 ? "the system range"
                                                 : "range " + rangeId)
-                                        + " would have no in-sync majority")
+                                        + " would have no in-sync majority whose nodes reach each other")
                                 .toList()));
     }
 }
