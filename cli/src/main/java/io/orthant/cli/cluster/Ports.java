@@ -19,16 +19,21 @@ public final class Ports {
 
     private static final int MAX_SEARCH_ATTEMPTS = 100;
 
+    /** In the searched ports. The random start keeps processes apart. */
+    private static int nextOffset = ThreadLocalRandom.current().nextInt(SEARCHED_PORT_COUNT);
+
     private Ports() {}
 
-    /** Returns the first of {@code portCount} consecutive ports that are free now. */
-    public static int findFreeBlock(int portCount) {
+    /** Returns the first of {@code portCount} consecutive ports that are free now. Successive blocks do not overlap, since a caller binds its ports only later. */
+    public static synchronized int findFreeBlock(int portCount) {
         // Below the ephemeral ports, no outgoing connection takes a port while its node starts.
         int endPort = Math.max(readFirstEphemeralPort(), FIRST_UNPRIVILEGED_PORT + SEARCHED_PORT_COUNT);
+        int blockSize = portCount + SPARE_PORTS;
         for (int attempt = 0; attempt < MAX_SEARCH_ATTEMPTS; attempt++) {
-            int firstPort = ThreadLocalRandom.current()
-                    .nextInt(endPort - SEARCHED_PORT_COUNT, endPort - portCount - SPARE_PORTS);
-            if (areFree(firstPort, portCount + SPARE_PORTS)) {
+            int offset = nextOffset + blockSize <= SEARCHED_PORT_COUNT ? nextOffset : 0;
+            nextOffset = offset + blockSize;
+            int firstPort = endPort - SEARCHED_PORT_COUNT + offset;
+            if (areFree(firstPort, blockSize)) {
                 return firstPort;
             }
         }
