@@ -14,19 +14,27 @@ final class JobAdmission {
     /** It has no values, and shares its frames with counts. */
     private static final Job AVAILABILITY_PROBE = new Job(Job.Kind.COUNT, List.of(), 0, Job.NO_PIN);
 
+    /** So few values take less than the rest of an evaluation. Plain counts thus skip the lookup of their routes. */
+    private static final int MAX_EXEMPT_VALUE_COUNT = 8;
+
     private final EventLoop loop;
-    private final ResultMemory memory;
+    private final ResultMemory bulkMemory;
+
+    /** Cheap jobs do not wait behind the others. */
+    private final ResultMemory cheapMemory;
 
     JobAdmission(Environment environment) {
         loop = environment.loop();
-        memory = new ResultMemory(environment);
+        bulkMemory = new ResultMemory(environment);
+        cheapMemory = new ResultMemory(environment);
     }
 
     CompletableFuture<CheckedJob.Answer> runJob(CheckedJob job, ReadContext context) {
-        if (job.isCheap()) {
+        if (job.job().getValueCount() <= MAX_EXEMPT_VALUE_COUNT) {
             return job.run(context);
         }
         IdInterval interval = context.options().interval();
+        ResultMemory memory = job.isCheap() ? cheapMemory : bulkMemory;
         ResultMemory.Lease lease = memory.createLease(
                 context.options().clientId(),
                 List.of(job.job()),

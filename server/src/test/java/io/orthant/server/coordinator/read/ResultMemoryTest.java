@@ -112,6 +112,32 @@ class ResultMemoryTest {
         }
     }
 
+    /** An overlap of 10 tags is cheap and shares frames. On 96 ranges it holds 75 KiB, and takes a grant of 512 KiB. */
+    @Test
+    void entryNodeLimitsCheapOverlapsOfManyRanges() {
+        for (long index = RANGE_COUNT; index < 3 * RANGE_COUNT; index++) {
+            cluster.simulation.awaitResult(node.admin().split(index * RANGE_SIZE, ReadCluster.ADMIN_TIMEOUT));
+        }
+        cluster.simulation.runFor(Duration.ofSeconds(3));
+        List<Integer> evaluatedJobCounts = new ArrayList<>();
+        cluster.simulation.getNetwork().setObserver((_, _, _, message, _) -> {
+            if (message instanceof Message.Call call && call.request() instanceof Request.Frame frame) {
+                evaluatedJobCounts.add((int) frame.jobs().stream()
+                        .filter(job -> job.kind() == Job.Kind.OVERLAP)
+                        .count());
+            }
+        });
+
+        IntStream.rangeClosed(1, 200)
+                .mapToObj(clientId -> cluster.getNode("n2")
+                        .queries()
+                        .computeOverlap(EXPRESSIONS.subList(0, 10), OPTIONS.withClientId(clientId)))
+                .toList()
+                .forEach(this::checkMatrix);
+
+        assertThat(Collections.max(evaluatedJobCounts)).isBetween(1, 2 * MAX_ACTIVE_COUNT);
+    }
+
     @Test
     void failedAndCancelledOverlapsReturnTheirMemory() {
         for (int round = 0; round < 3; round++) {
