@@ -54,9 +54,9 @@ final class PendingTagRecords {
         this.replicas = replicas;
     }
 
-    /** Returns whether {@code operation} may begin. It may exceed the limit by its own size. */
-    boolean admitsOperation(TagOperation operation, ReadView firstRange) {
-        boolean isLarge = isLarge(estimateBytes(operation));
+    /** Returns whether an operation with {@code recordBytes}, from {@link #estimateBytes}, may begin. It may exceed the limit by its own size. */
+    boolean admitsOperation(long recordBytes, ReadView firstRange) {
+        boolean isLarge = isLarge(recordBytes);
         updatePendingBytes(firstRange.tagVersions(), firstRange.tagRegistry());
         int replicaCount = Math.max(replicas.getReplicas().size(), MIN_REPLICA_COUNT);
         return (isLarge ? pendingLargeBytes + proposedLargeBytes : pendingSmallBytes)
@@ -82,7 +82,7 @@ final class PendingTagRecords {
         };
     }
 
-    /** Scans the records only after a change, since each poll checks every earlier waiter that it conflicts with. */
+    /** Scans the records only after a change, since each poll checks every earlier waiter. */
     private void updatePendingBytes(TagVersions versions, TagOperationRegistry registry) {
         if (summedVersions.refersTo(versions) && summedRegistry.refersTo(registry)) {
             return;
@@ -116,7 +116,7 @@ final class PendingTagRecords {
         return bytesById.values().stream().mapToLong(Long::longValue);
     }
 
-    private static long estimateBytes(TagOperation operation) {
+    static long estimateBytes(TagOperation operation) {
         TagSet targets = operation.targets();
         return OPERATION_BYTES
                 + Stream.concat(targets.names().stream(), targets.prefixes().stream())

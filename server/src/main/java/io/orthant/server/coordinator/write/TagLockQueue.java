@@ -7,8 +7,10 @@ import io.orthant.server.replica.tags.TagOperationRegistry;
 import io.orthant.server.replica.tags.TagOperationRegistry.OpenOperation;
 import io.orthant.server.replica.tags.TagStep;
 import io.orthant.server.runtime.EventLoop;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -36,9 +38,16 @@ final class TagLockQueue {
     private static final class Waiter {
         final TagOperation operation;
         final long byteCount;
+        final long recordBytes;
 
         /** The last operation that was admitted before this one was first blocked. */
         final long lastEarlierId;
+
+        /** The results of {@link #mustYieldTo} by attempt ID. Only earlier waiters are keys, so fewer than {@code MAX_WAITER_COUNT}. */
+        final Map<Long, Boolean> conflictsByAttemptId = new HashMap<>();
+
+        /** The oldest conflicting operation up to {@code lastEarlierId} at the last check: 0 if none, -1 before the first check. */
+        long earlierBlockingId = -1;
 
         long lastPollNanos;
         long precedenceNanos = MIN_PRECEDENCE_NANOS;
@@ -47,6 +56,16 @@ final class TagLockQueue {
             this.operation = operation;
             this.lastEarlierId = lastEarlierId;
             byteCount = operation.estimateEncodedBytes();
+            recordBytes = PendingTagRecords.estimateBytes(operation);
+        }
+
+        /** Compares each open operation at most once, since none with an ID up to {@code lastEarlierId} can open later. */
+        boolean waitsForEarlierOperation(TagOperationRegistry registry) {
+            if (earlierBlockingId != 0 && !registry.openOperations().containsKey(earlierBlockingId)) {
+                earlierBlockingId = findBlockingId(
+                        operation, registry.openOperations().subMap(earlierBlockingId, false, lastEarlierId, true));
+            }
+            return earlierBlockingId != 0;
         }
 
         void recordPoll(long now) {
@@ -97,10 +116,11 @@ final class TagLockQueue {
         if (continuesOpenOperation(begin, registry)) {
             return null;
         }
-        if (overtakesWaiter(begin, view)) {
-            return new Admission(Admission.Status.BLOCKED, findBlockingId(begin.operation(), registry));
+        if (overtakesWaiter(begin, polledWaiter, view)) {
+            return new Admission(
+                    Admission.Status.BLOCKED, findBlockingId(begin.operation(), registry.openOperations()));
         }
-        if (pendingRecords.admitsOperation(begin.operation(), view)) {
+        if (pendingRecords.admitsOperation(PendingTagRecords.estimateBytes(begin.operation()), view)) {
             return null;
         }
         return new Admission(
@@ -162,30 +182,35 @@ final class TagLockQueue {
      * A waiter takes precedence only once the operations before it have ended, since one of them may run for hours.
      * For the same reason, it has none while {@link PendingTagRecords} refuses it.
      */
-    private boolean overtakesWaiter(TagStep.Begin begin, ReadView view) {
+    private boolean overtakesWaiter(TagStep.Begin begin, @Nullable Waiter polledWaiter, ReadView view) {
+        Map<Long, Boolean> conflictsByAttemptId =
+                polledWaiter == null ? new HashMap<>() : polledWaiter.conflictsByAttemptId;
         for (Map.Entry<Long, Waiter> entry : waitersByAttemptId.entrySet()) {
             if (entry.getKey() == begin.attemptId()) {
                 return false;
             }
             Waiter waiter = entry.getValue();
-            // Writers of the same tags cannot overlap, so the locks fall free after each. An order would only leave
-            // them idle.
+            // The comparison of the two operations comes last, since it takes time in proportion to their names.
             if (!waiter.isOverdue(loop.getNanoTime())
-                    && waiter.operation.conflictsWith(begin.operation())
-                    && !waiter.operation.targets().equals(begin.operation().targets())
-                    && pendingRecords.admitsOperation(waiter.operation, view)) {
-                long blockingId = findBlockingId(waiter.operation, view.tagRegistry());
-                if (blockingId == 0 || blockingId > waiter.lastEarlierId) {
-                    return true;
-                }
+                    && pendingRecords.admitsOperation(waiter.recordBytes, view)
+                    && !waiter.waitsForEarlierOperation(view.tagRegistry())
+                    && conflictsByAttemptId.computeIfAbsent(
+                            entry.getKey(), _ -> mustYieldTo(begin.operation(), waiter.operation))) {
+                return true;
             }
         }
         return false;
     }
 
-    /** Returns the ID of the oldest open operation that conflicts with {@code operation}, or 0. */
-    private static long findBlockingId(TagOperation operation, TagOperationRegistry registry) {
-        return registry.openOperations().values().stream()
+    private static boolean mustYieldTo(TagOperation later, TagOperation earlier) {
+        // Writers of the same tags cannot overlap, so the locks fall free after each. An order would only leave
+        // them idle.
+        return earlier.conflictsWith(later) && !earlier.targets().equals(later.targets());
+    }
+
+    /** Returns the ID of the oldest of {@code openOperations} that conflicts with {@code operation}, or 0. */
+    private static long findBlockingId(TagOperation operation, NavigableMap<Long, OpenOperation> openOperations) {
+        return openOperations.values().stream()
                 .filter(open -> open.begin().operation().conflictsWith(operation))
                 .mapToLong(OpenOperation::operationId)
                 .findFirst()

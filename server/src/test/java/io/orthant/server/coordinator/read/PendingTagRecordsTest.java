@@ -8,15 +8,20 @@ import io.orthant.client.ErrorCode;
 import io.orthant.server.coordinator.read.fanout.FanOut;
 import io.orthant.server.coordinator.tags.TagReplacement;
 import io.orthant.server.coordinator.write.WriteOptions;
+import io.orthant.server.replica.tags.TagOperationRegistry;
 import io.orthant.server.simulated.Simulation;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** With a heap of 64 MiB, a range may keep 256 KiB of records beside an open replace, or about 3,500 short names. */
 class PendingTagRecordsTest {
@@ -77,11 +82,62 @@ class PendingTagRecordsTest {
     void pollsOfConflictingWaitersDoNotScanTheRecords() {
         simulation.awaitResult(startDrop(0, 2_000));
         simulation.awaitResult(startDrop(1, 4_000));
-        int waiterCount = 30;
+
+        assertThat(measureWaiterAllocation(30, _ -> "shared"))
+                .as("allocated bytes per waiter and second")
+                .isLessThan(1 << 20);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void pollsAtTheLimitDoNotCompareWaiters(boolean sharesName) {
+        simulation.awaitResult(startDrop(0, 2_000));
+        simulation.awaitResult(startDrop(1, 4_000));
+
+        assertWaiterAllocationBelow(384 << 10, 200, index -> sharesName ? "shared" : "own" + index);
+    }
+
+    @Test
+    void pollsBehindAnEarlierOperationDoNotCompareWaiters() {
+        assertWaiterAllocationBelow(768 << 10, 200, _ -> "city:shared");
+    }
+
+    @Test
+    void waitersWithPrecedenceAreComparedOnce() {
+        fillRegistry();
+
+        assertWaiterAllocationBelow(640 << 10, 200, index -> "own" + index);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "only a waiter in the queue keeps the results of its comparisons",
+            withExceptions = AssertionError.class)
+    void pollsBeyondTheQueueCapacityDoNotCompareWaiters() {
+        fillRegistry();
+
+        assertWaiterAllocationBelow(640 << 10, 600, index -> "own" + index);
+    }
+
+    private void fillRegistry() {
+        for (int index = 1; index < TagOperationRegistry.MAX_OPEN_COUNT; index++) {
+            simulation.awaitResult(node.tags().beginReplacement(TagSet.ofName("open" + index), WRITE));
+        }
+    }
+
+    /** Each comparison of two operations allocates streams, so the allocated bytes count the comparisons. */
+    private void assertWaiterAllocationBelow(long limitBytes, int waiterCount, IntFunction<String> getExtraName) {
+        assertThat(measureWaiterAllocation(waiterCount, getExtraName))
+                .as("allocated bytes per waiter and second")
+                .isLessThan(limitBytes);
+    }
+
+    /** Starts {@code waiterCount} drops of 21 names that must wait, and returns the allocated bytes per drop and second. */
+    private long measureWaiterAllocation(int waiterCount, IntFunction<String> getExtraName) {
         List<CompletableFuture<Integer>> drops = new ArrayList<>();
         for (int index = 0; index < waiterCount; index++) {
             List<String> names = new ArrayList<>(listNames("w" + index, 20));
-            names.add("shared");
+            names.add(getExtraName.apply(index));
             drops.add(node.tags().dropTags(new TagSet(names, List.of()), WRITE));
         }
         simulation.runFor(Duration.ofSeconds(1));
@@ -90,10 +146,9 @@ class PendingTagRecordsTest {
 
         simulation.runFor(Duration.ofSeconds(1));
 
-        assertThat((threads.getCurrentThreadAllocatedBytes() - startBytes) / waiterCount)
-                .as("allocated bytes per waiter and second")
-                .isLessThan(1 << 20);
+        long allocatedBytes = threads.getCurrentThreadAllocatedBytes() - startBytes;
         assertThat(drops).noneMatch(CompletableFuture::isDone);
+        return allocatedBytes / waiterCount;
     }
 
     @Test
