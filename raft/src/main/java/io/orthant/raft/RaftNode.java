@@ -304,8 +304,10 @@ public final class RaftNode {
             return;
         }
         if (message instanceof Diverged diverged) {
+            // A conflict report is stale once this log has committed an entry of a later term.
             if (diverged.isRecipientConflicting()
-                    || log.getLatestConfiguration().findMember(senderId) != null) {
+                    ? diverged.term() >= log.getTerm(commitIndex)
+                    : log.getLatestConfiguration().findMember(senderId) != null) {
                 handleDivergence(diverged.isRecipientConflicting());
             }
             return;

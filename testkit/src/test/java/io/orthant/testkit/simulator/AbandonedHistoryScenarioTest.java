@@ -9,6 +9,7 @@ import io.orthant.bitmap.expression.TagSet;
 import io.orthant.bitmap.ids.IdSet;
 import io.orthant.bitmap.ids.UpdateBatch;
 import io.orthant.bitmap.ids.UpdateBatch.Kind;
+import io.orthant.raft.RaftMessage.Diverged;
 import io.orthant.server.coordinator.read.ReadOptions;
 import io.orthant.server.coordinator.tags.TagReplacement;
 import io.orthant.server.coordinator.write.WriteOptions;
@@ -28,6 +29,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -266,6 +268,41 @@ class AbandonedHistoryScenarioTest {
                     .exceptionally(_ -> null));
         }
         assertThat(answers).isSubsetOf(List.of(List.of(2L)));
+    }
+
+    /** The report describes the log that n1 had before it was rebuilt (journal/bug-stale-conflict-report.md). */
+    @Test
+    void delayedConflictReportDoesNotStopTheRebuiltReplica() {
+        rollBackSecondNode(() -> IntStream.range(0, 50).forEach(_ -> addUsers(1)));
+        acceptRollback();
+        addUsers(2);
+        Duration reportDelay = Duration.ofSeconds(20);
+        AtomicBoolean isReportDelayed = new AtomicBoolean();
+        simulation
+                .getNetwork()
+                .setInterceptor((_, _, message) ->
+                        hasConflictReport(message) && !isReportDelayed.getAndSet(true) ? reportDelay.toNanos() : 0);
+        cluster.getNode("n1").start();
+        simulation.runFor(Duration.ofSeconds(5));
+        assertThat(isReportDelayed).isTrue();
+        restartMembersWithOption();
+        waitUntilRecovered();
+
+        simulation.runFor(reportDelay);
+
+        assertThat(cluster.getNode("n1").findReplica(0).getStatus().isRecovering())
+                .isFalse();
+        MEMBER_NODE_IDS.forEach(nodeId -> cluster.getNode(nodeId).restart(false));
+        waitUntilRecovered();
+        assertThat(awaitResult(listUsers("n1"))).containsExactly(2);
+    }
+
+    private static boolean hasConflictReport(Record message) {
+        return message instanceof RaftFrame frame
+                && frame.envelopes().stream()
+                        .anyMatch(envelope -> envelope.rangeId() == 0
+                                && envelope.message() instanceof Diverged diverged
+                                && diverged.isRecipientConflicting());
     }
 
     @Test
