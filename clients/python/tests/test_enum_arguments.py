@@ -84,3 +84,15 @@ def test_refuses_a_name_that_is_not_text(requests: list[dict[str, Any]], name: A
         with pytest.raises(TypeError):
             client.drop_tags([name])
     assert requests == []
+
+
+def test_bytes_are_decoded_like_the_tag_of_an_import(requests: list[dict[str, Any]]) -> None:
+    name: Any = b"v4"
+    with Client(discovery=False) as client:
+        client.import_file(PATH, tag=name)
+        client.drop_tags([name])
+        client.get_breakdown("all", tags=[name])
+        with pytest.raises(TypeError):
+            client.drop_tags(name)
+    assert (requests[0]["tag"], requests[1]["tags"], requests[2]["tags"]) == ("v4", ["v4"], ["v4"])
+    assert len(requests) == 3

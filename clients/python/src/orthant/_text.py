@@ -4,7 +4,12 @@ from enum import Enum
 
 
 def convert_to_text(value: object) -> str:
-    """Like ``str()``, but a member of a ``(str, Enum)`` or ``(int, Enum)`` gives its value, as it does in JSON."""
+    """Like ``str()``, but a member of a ``(str, Enum)`` or ``(int, Enum)`` gives its value, as it does in JSON.
+
+    Bytes are decoded as UTF-8.
+    """
+    if isinstance(value, bytes | bytearray):
+        return value.decode()
     if isinstance(value, str):
         return str.__str__(value)
     if not isinstance(value, Enum):

@@ -509,7 +509,7 @@ def _to_millis(seconds: float) -> int:
 
 
 def _list_texts(items: Iterable[Expression | str]) -> list[str]:
-    if isinstance(items, str):
+    if isinstance(items, str | bytes | bytearray):
         raise TypeError(f"expected a list, but got the string {items!r}")
     _refuse_table("the list", items)
     return [convert_to_text(item) for item in items]
@@ -518,7 +518,7 @@ def _list_texts(items: Iterable[Expression | str]) -> list[str]:
 def _list_tag_names(tags: Iterable[str]) -> list[str]:
     """Refuse an expression such as ``tag("a")``, whose quotes would become part of the name."""
     _refuse_table("tags", tags)
-    names = tags if isinstance(tags, str) else list(tags)
+    names = tags if isinstance(tags, str | bytes | bytearray) else list(tags)
     if any(isinstance(name, Expression | Prefix | TagRange) for name in names):
         raise TypeError("tags must contain tag names as strings, but contains an expression")
     return _list_texts(names)
@@ -528,7 +528,7 @@ def _convert_name(parameter: str, name: object) -> str:
     """Return the text of a URL parameter. The quotes of an expression would become part of it."""
     if isinstance(name, Expression | Prefix | TagRange):
         raise TypeError(f"{parameter} must be a string, but is the expression {name!r}")
-    return name.decode() if isinstance(name, bytes) else convert_to_text(name)
+    return convert_to_text(name)
 
 
 def _refuse_table(name: str, items: object) -> None:
