@@ -40,15 +40,29 @@ final class FieldSignificance {
     private static final Pattern DATE_BETWEEN_YEARS =
             Pattern.compile("(" + YEAR + ")(?:[-._/][0-9]{1,2}){2}[-._/](" + YEAR + ")(?![-._]?[0-9])");
     private static final Pattern CLOCK_TIME = Pattern.compile("[0-9]{1,2}(?:(?::|%3A)[0-9]{2})+");
-    private static final Pattern TWELVE_HOUR_TIME =
-            Pattern.compile("(?<![0-9])[0-9]+(?:" + TIME_SEPARATOR + "[0-9]{2}){0,2}[-_ ]?(?i:[ap]m)(?![A-Za-z])");
+    private static final Pattern TWELVE_HOUR_TIME = Pattern.compile("(?<![0-9])[0-9]+(?:" + TIME_SEPARATOR
+            + "[0-9]{2}){0,2}" + "(?:[.,][0-9]+)?(?:[-_.+\\h]|%20)?(?i:[ap]\\.?m)(?![A-Za-z])");
 
     /** The counters of a task and of its files, as Spark, Flink, Snowflake and Kafka Connect write them. */
     private static final Pattern TASK_COUNTERS = Pattern.compile("part-[0-9]{5}-|part-[0-9]+-[0-9]+(?![-_.]?[0-9])"
-            + "|_[0-9]{1,3}_[0-9]{1,3}_0(?![-_]?[0-9])|\\+[0-9]+\\+[0-9]+");
+            + "|_[0-9]{1,3}_[0-9]{1,3}_0(?![-_]?[0-9])|\\+(?!(?:[0-9]{1,2}\\+){1,2}" + YEAR
+            + "(?![0-9]))[0-9]+\\+[0-9]+");
 
     /** In descending significance. */
-    private static final List<String> TIME_PARTITION_KEYS = List.of("year=", "month=", "day=", "hour=");
+    private static final List<String> TIME_PARTITION_KEYS = List.of(
+            "year=",
+            "yyyy=",
+            "quarter=",
+            "month=",
+            "mm=",
+            "week=",
+            "day=",
+            "dd=",
+            "date=",
+            "dt=",
+            "hour=",
+            "hh=",
+            "hr=");
 
     private static final Pattern FIELD = Pattern.compile(TIMESTAMP.pattern() + "|[0-9]+|\\p{L}+");
     private static final Pattern NUMBER = Pattern.compile("[0-9]+");
@@ -90,6 +104,7 @@ final class FieldSignificance {
         return NamePair.findAtIndex(TASK_COUNTERS, second, mismatchIndex) != null
                 || (value != null
                         && value.group().matches("[0-9]{1,7}")
+                        && !precedesLargerTimeUnit(second, value)
                         && NamePair.BEFORE_PLAIN_PARTITION_VALUE
                                 .matcher(second.substring(0, value.start()))
                                 .find());
@@ -144,14 +159,14 @@ final class FieldSignificance {
         return FIELD.matcher(rest).results().map(MatchResult::group).toList();
     }
 
-    /** As in {@code month=12/year=2026/}. */
+    /** As in {@code month=12/year=2026/}. A later {@code mm=} does not count, since it may hold minutes. */
     private static boolean precedesLargerTimeUnit(String name, MatchResult value) {
         String prefix = name.substring(0, value.start()).toLowerCase(Locale.ROOT);
         String rest = name.substring(value.end()).toLowerCase(Locale.ROOT);
         return TIME_PARTITION_KEYS.stream().anyMatch(prefix::endsWith)
                 && TIME_PARTITION_KEYS.stream()
                         .takeWhile(key -> !prefix.endsWith(key))
-                        .anyMatch(rest::contains);
+                        .anyMatch(key -> !key.equals("mm=") && rest.contains(key));
     }
 
     private static boolean mayBeLaterCalendarField(List<String> firstFields, List<String> secondFields, int index) {

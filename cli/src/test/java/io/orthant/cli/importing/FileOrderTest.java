@@ -374,6 +374,45 @@ class FileOrderTest {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "2027-01-09 11.05.00\u202fAM.csv|2027-01-09 1.05.00\u202fPM.csv",
+                "2027-01-09 11.05.00 a.m..csv|2027-01-09 01.05.00 p.m..csv",
+                "2027-01-09_11-05-00.123_AM.csv|2027-01-09_01-05-00.456_PM.csv",
+                "crm+2027-01-09+11.05.00+AM.csv|crm+2027-01-09+01.05.00+PM.csv",
+                "crm+31+01+2027.csv|crm+01+02+2027.csv",
+                "crm+12+2026.csv|crm+01+2027.csv",
+                "week=52/year=2026/0.csv|week=01/year=2027/0.csv",
+                "quarter=4/year=2026/0.csv|quarter=1/year=2027/0.csv",
+                "dd=31/mm=01/yyyy=2027/0.csv|dd=01/mm=02/yyyy=2027/0.csv",
+                "mm=12/yyyy=2026/0.csv|mm=01/yyyy=2027/0.csv",
+                "hour=23/dt=2027-01-09/0.csv|hour=01/dt=2027-01-10/0.csv"
+            })
+    void sortsOrReportsTwelveHourTimesAndAscendingPartitionUnits(String names) {
+        assertSortedOrReported(List.of(names.split("\\|")));
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "'yyyy='yyyy/'mm='MM/'dd='dd/'hh='HH/0",
+                "'dt='yyyy-MM-dd/'hh='HH/'mm='mm/0",
+                "'year='yyyy/'quarter='Q/'month='MM/'day='dd/0",
+                "'year='yyyy/'month='MM/'date='yyyy-MM-dd/'hr='HH/0"
+            })
+    void sortsTimePartitionsInDescendingSignificance(String pattern) {
+        for (List<String> expected : generateTimeNames(pattern)) {
+            assertThat(sortUnambiguously(expected.reversed())).isEqualTo(expected);
+        }
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void sortsOrReportsTimesUnderAnUnknownPartitionKey() {
+        assertSortedOrReported(List.of("slot=1040/0.csv", "slot=12/0.csv"));
+    }
+
     @Test
     void acceptsArgumentsWithTheYearLastInAnOrderOfNoShellPattern() {
         assertThat(FileOrder.findTextOrder(List.of(Path.of("12-31-2026.csv"), Path.of("1-1-2027.csv"))))
