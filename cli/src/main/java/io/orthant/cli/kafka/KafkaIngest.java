@@ -183,6 +183,13 @@ public final class KafkaIngest {
         }
         try {
             topics = new TopicBinding(admin, settings.topics(), settings.allowsCompaction());
+            int partitionCount = settings.topics().stream()
+                    .mapToInt(topics::getPartitionCount)
+                    .sum();
+            properties.putIfAbsent(
+                    ConsumerConfig.MAX_PARTITION_FETCH_BYTES_CONFIG,
+                    String.valueOf(
+                            computePartitionFetchBytes(Runtime.getRuntime().maxMemory(), partitionCount)));
             consumer = new KafkaConsumer<>(properties, new ByteArrayDeserializer(), new ByteArrayDeserializer());
         } catch (KafkaException e) {
             admin.close();
@@ -202,6 +209,17 @@ public final class KafkaIngest {
                 new BarrierPlanner(admin, mergingReader, search, idScheme), commitReader, topics, writers);
         committer = new OffsetCommitter(consumer, settings.groupId(), binding, topics, writers);
         deadLetters = settings.deadLetterFile() == null ? null : new DeadLetterFile(settings.deadLetterFile());
+    }
+
+    /**
+     * Kafka's client keeps one fetch for each paused partition, so all partitions share an eighth of {@code heapBytes}. A broker
+     * still returns a larger batch, but only one per response.
+     */
+    static int computePartitionFetchBytes(long heapBytes, int partitionCount) {
+        return Math.clamp(
+                heapBytes / 8 / Math.max(1, partitionCount),
+                64 << 10,
+                ConsumerConfig.DEFAULT_MAX_PARTITION_FETCH_BYTES);
     }
 
     /**
