@@ -256,7 +256,13 @@ final class KafkaBroker implements AutoCloseable {
     }
 
     Process startIngestWithHeap(String heap, String topic, LocalCluster cluster, String... options) throws IOException {
-        List<String> arguments = new ArrayList<>(List.of("ingest", "kafka", "--bootstrap-servers", address));
+        return startIngestAtAddress(address, heap, topic, cluster, options);
+    }
+
+    Process startIngestAtAddress(
+            String bootstrapAddress, String heap, String topic, LocalCluster cluster, String... options)
+            throws IOException {
+        List<String> arguments = new ArrayList<>(List.of("ingest", "kafka", "--bootstrap-servers", bootstrapAddress));
         arguments.addAll(List.of("--topic", topic, "--group", topic, "--url", String.join(",", cluster.getUrls())));
         arguments.addAll(List.of(options));
         return startJavaWithHeap(heap, Main.class.getName(), arguments.toArray(String[]::new));

@@ -16,11 +16,15 @@ import io.orthant.client.api.QueryOptions;
 import io.orthant.client.api.Update;
 import io.orthant.testkit.cluster.Waits;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -143,6 +147,30 @@ class KafkaIngestTest {
         assertThat(broker.startIngestWithHeap("64m", "padded", cluster, "--stop-at-end")
                         .waitFor())
                 .isZero();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "Kafka's client reads a TLS alert as the size of a response, and allocates 352 MB",
+            withExceptions = AssertionError.class)
+    void doesNotExhaustTheHeapOnATlsListener() throws Exception {
+        try (ServerSocket listener = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+            int logOffset = broker.readLog().length();
+            Process ingest = broker.startIngestAtAddress("127.0.0.1:" + listener.getLocalPort(), "64m", "tls", cluster);
+            listener.setSoTimeout(60_000);
+            try (Socket connection = listener.accept()) {
+                connection.getOutputStream().write(HexFormat.of().parseHex("15030300020250"));
+                for (int second = 0;
+                        second < 45 && !broker.readLog().substring(logOffset).contains("OutOfMemoryError");
+                        second++) {
+                    ingest.waitFor(1, TimeUnit.SECONDS);
+                }
+            } finally {
+                ingest.destroyForcibly().waitFor();
+            }
+
+            assertThat(broker.readLog().substring(logOffset)).doesNotContain("OutOfMemoryError");
+        }
     }
 
     @Test
