@@ -21,8 +21,8 @@ import org.jspecify.annotations.Nullable;
  * that it does not mark the node's previous disk as old (journal/bug-empty-start-beside-running-node.md).
  */
 final class RollbackDetector {
-    /** A peer that was unreachable for more boots than this cannot supply evidence. */
-    private static final int MAX_GAP_COUNT = 16;
+    /** Bounds the size of a node image and of a {@link DiskReport}. Further gaps are merged, so no evidence is lost. */
+    private static final int MAX_GAP_COUNT = 1024;
 
     /** More batches than any lost history has, so that the evidence of further peers falls into one gap. */
     private static final long SKIPPED_POSITION_COUNT = 1L << 32;
@@ -209,7 +209,22 @@ final class RollbackDetector {
     private void addGap(long afterPosition, long beforePosition) {
         gaps.add(new PositionGap(afterPosition, beforePosition));
         if (gaps.size() > MAX_GAP_COUNT) {
-            gaps.removeFirst();
+            mergeMiddleGaps();
         }
+    }
+
+    /**
+     * The merged gap also covers this disk's own positions between the two, and a peer that echoes one causes a needless recovery. Peers
+     * last heard from a node in a crash loop either before the loop or recently, so the oldest and the newest gaps stay exact.
+     */
+    private void mergeMiddleGaps() {
+        int index = gaps.size() / 2;
+        PositionGap later = gaps.remove(index + 1);
+        PositionGap earlier = gaps.get(index);
+        gaps.set(
+                index,
+                new PositionGap(
+                        Math.min(earlier.afterPosition(), later.afterPosition()),
+                        Math.max(earlier.beforePosition(), later.beforePosition())));
     }
 }
