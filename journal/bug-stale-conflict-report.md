@@ -38,3 +38,6 @@ None.
 ## Test
 
 `AbandonedHistoryScenarioTest.delayedConflictReportDoesNotStopTheRebuiltReplica`.
+
+Four scenarios that tried to delay a real report of the current term did not show what remains. In three, the leader sent no report. In the fourth, only n1 and n2 had the option, and the range had no leader for a reason that was not traced.
+`delayedConflictReportOfTheCurrentTermDoesNotStopTheRebuiltReplica`, which is expected to fail, injects such a report instead, after a restart without the option.

@@ -20,6 +20,7 @@ import io.orthant.server.replica.ReadView;
 import io.orthant.server.replica.ReconciliationKeys;
 import io.orthant.server.replica.ReplicaLogs;
 import io.orthant.server.replica.ReplicaMessages.ChunkResponse;
+import io.orthant.server.replica.ReplicaMessages.Envelope;
 import io.orthant.server.replica.ReplicaMessages.RaftFrame;
 import io.orthant.server.simulated.SimulatedDisk;
 import io.orthant.server.simulated.Simulation;
@@ -295,6 +296,46 @@ class AbandonedHistoryScenarioTest {
         MEMBER_NODE_IDS.forEach(nodeId -> cluster.getNode(nodeId).restart(false));
         waitUntilRecovered();
         assertThat(awaitResult(listUsers("n1"))).containsExactly(2);
+    }
+
+    /** A rewriter injects the report, with the leader's term, after the rebuild (journal/bug-stale-conflict-report.md). */
+    @Test
+    @ExpectedToFail(value = "a report of the current term may be valid", withExceptions = AssertionError.class)
+    void delayedConflictReportOfTheCurrentTermDoesNotStopTheRebuiltReplica() {
+        rollBackSecondNode(() -> IntStream.range(0, 50).forEach(_ -> addUsers(1)));
+        acceptRollback();
+        addUsers(2);
+        restartMembersWithOption();
+        waitUntilRecovered();
+        cluster.getNode("n1").restart(false);
+        waitUntilRecovered();
+        Diverged report =
+                new Diverged(cluster.findLeader(0).findReplica(0).getStatus().term(), true);
+        AtomicBoolean isReportSent = new AtomicBoolean();
+        simulation.getNetwork().setRewriter((_, receiverNodeId, message) -> {
+            if (receiverNodeId.equals("n1")
+                    && message instanceof RaftFrame frame
+                    && !frame.envelopes().isEmpty()
+                    && frame.envelopes().getFirst().rangeId() == 0
+                    && !isReportSent.getAndSet(true)) {
+                Envelope envelope = frame.envelopes().getFirst();
+                return new RaftFrame(
+                        frame.bootId(),
+                        frame.echoedBootId(),
+                        frame.position(),
+                        frame.seenPosition(),
+                        List.of(new Envelope(envelope.rangeId(), envelope.senderId(), envelope.recipientId(), report)),
+                        frame.storedPosition(),
+                        frame.requestsStorage());
+            }
+            return message;
+        });
+
+        simulation.runFor(Duration.ofSeconds(10));
+
+        assertThat(cluster.getNode("n1").findReplica(0).getStatus().isRecovering())
+                .as("n1 has stopped")
+                .isFalse();
     }
 
     private static boolean hasConflictReport(Record message) {
