@@ -18,3 +18,8 @@ cost, and the library reads ahead, by up to a quarter of the heap for all reader
 
 **Limits.** Parquet from an archive or inside gzip has no footer to read before its copy, so it has no estimate. A heap that is too small for one reader
 [ends the command](bug-command-hangs-after-heap-exhaustion.md).
+
+**The missing estimate.** Two tests of `ReaderBudgetTest` are expected to fail: such a source allows 2,147,483,647 readers, and the plain file 247.
+With 200 MiB, eight plain files of a million rows loaded, and their zip archive exhausted the heap in every run. It did so also with `--parallelism 1` on one core, although an archive of one file loaded.
+The parallel search for an `op` column is the suspected cause; that was not confirmed. The same files inside gzip loaded, but were small enough to be sent as one input.
+A test on real processes with 52 MiB was discarded: it failed in 6 of 9 runs, and its control with plain files failed too.

@@ -46,3 +46,6 @@ A reused ID joins one report period later, and keeps one metadata entry.
 ## Test
 
 `RemovedDiskTest`.
+
+Three of its tests are expected to fail: the restart before a controller's reply, the damaged `cluster-directory`, and the exit of the new node.
+That exit needs a report of the new node between two of the old one. The simulator runs one process per ID, so the test injects the old reports. The cases of 69a9d54 have no test.

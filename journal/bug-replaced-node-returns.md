@@ -50,7 +50,8 @@ a position that another reply names. That position changes only with a peer's bo
 - Positions travel only directly. A voter that joins later is no witness until a frame of the replacement has reached it. With a working link that takes a second or two.
   Relaying positions through the leader was not tried: a newer position erases a peer's evidence of a rollback, and the rule that [protects that evidence](lost-state.md#evidence-of-a-rollback) holds per pair of nodes.
 - A learner asks for witnesses but does not wait for them. The first version waited, and `CutRepairTargetTest` showed that one cut link then prevents a repair for good. So the same gap exists for a node that is replaced
-  while it is the target of a move, and a voter that it never reaches.
+  while it is the target of a move, and a voter that it never reaches. `ReplacedMoveTargetScenarioTest` shows a stale count, and none without the cut link.
+  It needs an old disk that had ended its own recovery as a learner. A first version of the test copied the disk earlier, and no majority formed.
 - A node of 69a9d54 does not wait for witnesses, counts a recovering follower early if it leads, and sends and checks no report. As a witness, it confirms up to a second before its fsync.
 - If the replacement stays unreachable until the controller has listed the old process again, or the old process restarts after it has learned of the replacement, the replacement is the one that exits. The old disk has then recovered first.
 

@@ -2,14 +2,22 @@ package io.orthant.server.placement;
 
 import static io.orthant.server.placement.PlacementCluster.TIMEOUT;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.orthant.server.placement.PlacementMessages.Cursor;
 import io.orthant.server.placement.PlacementMessages.DirectoryReply;
+import io.orthant.server.placement.PlacementMessages.DirectoryRequest;
 import io.orthant.server.placement.PlacementMessages.NodeReport;
 import io.orthant.server.placement.PlacementMessages.ReportReply;
 import io.orthant.server.simulated.SimulatedDisk;
+import io.orthant.server.simulated.SimulatedNetwork;
 import io.orthant.server.simulated.SimulatedNetwork.Interceptor;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The disk of the removed node n3, and a new node with that ID. */
 class RemovedDiskTest {
@@ -18,10 +26,7 @@ class RemovedDiskTest {
 
     @Test
     void removedDiskStaysOutAfterItsIdWasReused() {
-        SimulatedDisk.Image removedDisk = removeNodeAndReuseId();
-        cluster.runFor(5);
-        cluster.killNode("n3");
-        disk.restoreImage(removedDisk, true);
+        restoreRemovedDisk();
 
         cluster.restartNode("n3");
 
@@ -91,6 +96,70 @@ class RemovedDiskTest {
         removeNodeAndReuseId();
 
         assertThat(cluster.getView("n0").findNode("n3")).isEqualTo(newNode);
+    }
+
+    @Test
+    @ExpectedToFail(value = "the stored key becomes the baseline", withExceptions = AssertionError.class)
+    void removedDiskStaysOutIfItRestartsBeforeAControllerAnswers() {
+        restoreRemovedDisk();
+        cluster.simulation
+                .getNetwork()
+                .setInterceptor((_, receiverNodeId, message) ->
+                        receiverNodeId.equals("n3") && message instanceof ReportReply ? Interceptor.DROP : 0);
+        cluster.restartNode("n3");
+        cluster.runFor(10);
+        cluster.killNode("n3");
+        cluster.simulation.getNetwork().setInterceptor(null);
+
+        cluster.restartNode("n3");
+
+        assertProcessExits();
+    }
+
+    @Test
+    @ExpectedToFail(value = "the first reply becomes the baseline", withExceptions = AssertionError.class)
+    void removedDiskStaysOutIfItsDirectoryFileIsDamaged() {
+        restoreRemovedDisk();
+        disk.flipBit("cluster-directory");
+
+        cluster.restartNode("n3");
+
+        assertProcessExits();
+    }
+
+    /**
+     * The simulator runs one process per node ID. So two reports of the removed node, with another address, replace reports of the new
+     * one, which resumes between them. The removed node itself exits at the controller's reply.
+     */
+    @Test
+    @ExpectedToFail(value = "the controller accepts the removed disk", withExceptions = AssertionError.class)
+    void newNodeKeepsRunningIfItResumesBetweenTwoReportsOfTheRemovedDisk() {
+        SimulatedNetwork network = cluster.simulation.getNetwork();
+        NodeInfo removedNode = new NodeInfo("n3", "old:7701", "http://old", "", NodeState.UP);
+        NodeReport removedReport =
+                new NodeReport(removedNode, 1, false, List.of(), new DirectoryRequest(Cursor.NONE, 0), null);
+        removeNodeAndReuseId();
+        cluster.runFor(5);
+        network.isolateNode("n3");
+        cluster.waitUntil(() -> !isNodeUp());
+        AtomicInteger reportCount = new AtomicInteger();
+        network.setRewriter((senderNodeId, receiverNodeId, message) -> senderNodeId.equals("n3")
+                        && receiverNodeId.equals("n0")
+                        && message instanceof NodeReport
+                        && Set.of(1, 3).contains(reportCount.incrementAndGet())
+                ? removedReport
+                : message);
+
+        network.healLinks();
+
+        assertThatCode(() -> cluster.runFor(10)).doesNotThrowAnyException();
+    }
+
+    private void restoreRemovedDisk() {
+        SimulatedDisk.Image removedDisk = removeNodeAndReuseId();
+        cluster.runFor(5);
+        cluster.killNode("n3");
+        disk.restoreImage(removedDisk, true);
     }
 
     /** Returns the image of the removed disk, as soon as the controller lists the new node. */
