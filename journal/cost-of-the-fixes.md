@@ -1,7 +1,45 @@
 # What the correctness fixes cost
 
-[docs/performance.md](../docs/performance.md#counts-and-updates) has the command and the runs: 69a9d54 against fa90885 on `local`, alternating on an idle machine.
-All 732,000 answers were checked, and none was wrong.
+[docs/performance.md](../docs/performance.md#counts-and-updates) has the command and the runs: 69a9d54 against 5b8c4447 on `local`, alternating on an idle machine.
+All 719,000 answers were checked, and none was wrong. No update failed. Counts failed only at 5,000/s and, at 69a9d54, in the first 10 s.
+
+| Median of three runs | Change |
+|---|---|
+| First load | 6% shorter; the ranges of the runs nearly touch |
+| Count p50 and p99 at 1,000/s | 2.2 and 3.9 times |
+| Update p99 beside those counts | 2.9 times |
+| CPU at that rate | 28% more |
+| CPU for updates alone | 31% more; the ranges touch |
+| Saturated rate of counts | 12% less; the ranges overlap |
+| Resident memory at the end | 10% more |
+
+Further figures of those runs, with latencies in ms:
+
+| | 69a9d54 | 5b8c4447 |
+|---|---|---|
+| Seconds from the command's start to the first measurement, less the load | 34, 32, 27 | 51, 48, 50 |
+| Failed counts in the first 10 s | 2,105, 178, 252 | 0, 0, 0 |
+| Count p50 there | 3,459, 625, 1,129 | 63, 69, 52 |
+| Count p99 there | Over 1% failed | 524, 1,274, 655 |
+| Update p99 there | 3,709, 3,501, 4,735 | 714, 1,081, 667 |
+| Count p99 in the third 10 s | 32, 30, 36 | 111, 119, 163 |
+| Failed counts of about 100,000 at 5,000/s | 34,211, 18,166, 23,784 | 46,062, 26,957, 28,925 |
+| Resident bytes per loaded pair and replica | 2.18, 2.17, 2.16 | 2.32, 2.38, 2.41 |
+
+## Earlier measurements
+
+The same command compared 69a9d54 with fa90885. All 732,000 answers were checked, and none was wrong.
+
+| Three alternating runs on an AMD EPYC | Commit 69a9d54 | Commit fa90885 |
+|---|---|---|
+| First load, s | 78, 54, 57 | 55, 55, 56 |
+| Count p99 at 1,000/s in the second 10 s after that load | 84, 145, 85 | 137, 200, 100 |
+| Count p50 in the 20 s at 1,000/s | 10, 12, 10 | 17, 19, 18 |
+| Count p99 | 32, 50, 34 | 104, 126, 114 |
+| Update p99 | 53, 68, 54 | 133, 162, 127 |
+| Cores used by the nodes | 16.7, 18.4, 17.0 | 19.7, 20.3, 19.9 |
+| Cores for updates alone | 3.0, 2.6, 3.1 | 4.0, 3.9, 3.5 |
+| Counts/s answered of 5,000 | 2,629, 2,968, 2,586 | 2,367, 2,484, 2,553 |
 
 | Median of three runs | Change |
 |---|---|
