@@ -9,4 +9,7 @@ The first guess, a regression of the day's changes to duplicate nodes, was wrong
 
 **Fix.** A process hands out successive blocks from a random start. Separate processes can still collide, and the cluster then fails to start with an error.
 
-**Test.** `PortsTest.blocksThatAreNotBoundYetDoNotOverlap`, which failed before the fix.
+**A regression.** The first fix kept the limit of 100 attempts, which now covered only 2,600 adjacent ports. An independent tester (a model), area `last fixes`, occupied 8,000 ports, and `orthant demo` failed in 3 of 6 runs.
+The search now covers all 12,000 ports.
+
+**Tests.** Each test of `PortsTest` failed before its fix.

@@ -17,8 +17,6 @@ public final class Ports {
     /** Room for nodes that are added later. */
     private static final int SPARE_PORTS = 20;
 
-    private static final int MAX_SEARCH_ATTEMPTS = 100;
-
     /** In the searched ports. The random start keeps processes apart. */
     private static int nextOffset = ThreadLocalRandom.current().nextInt(SEARCHED_PORT_COUNT);
 
@@ -29,7 +27,7 @@ public final class Ports {
         // Below the ephemeral ports, no outgoing connection takes a port while its node starts.
         int endPort = Math.max(readFirstEphemeralPort(), FIRST_UNPRIVILEGED_PORT + SEARCHED_PORT_COUNT);
         int blockSize = portCount + SPARE_PORTS;
-        for (int attempt = 0; attempt < MAX_SEARCH_ATTEMPTS; attempt++) {
+        for (int attempt = 0; attempt <= SEARCHED_PORT_COUNT / blockSize; attempt++) {
             int offset = nextOffset + blockSize <= SEARCHED_PORT_COUNT ? nextOffset : 0;
             nextOffset = offset + blockSize;
             int firstPort = endPort - SEARCHED_PORT_COUNT + offset;
