@@ -51,6 +51,11 @@ Until the optimizing compiler reaches such a loop, it allocates every vector, an
 The first two rows alternated, and so did the last two. No update failed, and the answers were not checked.
 
 **Undone.** Commit 6410803b has the longer warm-up, which took 28 instead of 10 s for three nodes on eleven cores of a Xeon. An independent tester (a model), area `last fixes`, found that it holds
-about 70 instead of 25 MiB of heap, so a node with 64 MiB and 60,000 tags ran out of memory at each start. It was removed, and the p99 of the first 10 s is open. Scaling its tags and requests by the heap is untried.
+about 70 instead of 25 MiB of heap, so a node with 64 MiB and 60,000 tags ran out of memory at each start. It was removed.
+
+**Restored for larger nodes.** `WarmUpSize` selects the longer warm-up from 900 MiB of heap and four cores. Two cores would not finish it within the default 60 s, by an estimate from its CPU time.
+The tester's script now passes at 64 MiB and at 1 GiB. Three idle runs of 5b8c4447 on the EPYC, with checked answers, failed no request, and had a count p99 of 524, 1,274 and 655 ms in the first 10 s.
+**One run thus still exceeds 1 s.** Its cause is unknown; the steady p99 of that commit is [four times the release's](cost-of-the-fixes.md). Smaller nodes keep the short warm-up, and were not measured.
+The cost is about 19 s more until nine nodes on one machine are ready. `WarmUpTest` checks the selection and the requests; no test checks the latency.
 
 **Test.** `ServerJvmOptionsTest.jvmOfANodeKeepsIdleCompiledCode` reads the JVM's log of the aging. My attempt to make a small program lose a method did not show the unloading.
