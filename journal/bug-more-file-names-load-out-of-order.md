@@ -13,4 +13,7 @@
 
 **Still open.** `slot=1040` and `slot=12` cannot be told from `offset=1040` and `offset=12`, which must load. No fix was tried: `sortsOrReportsTimesUnderAnUnknownPartitionKey` is expected to fail.
 
+`yyyy=2027/dd=01/mm=02` sorts before `yyyy=2027/dd=31/mm=01` without an error, because a later `mm=` is ignored even after `dd=`. A review of the fix suspected it, and a unit test confirmed it.
+No fix was tried: `sortsOrReportsADayPartitionBeforeAnAbbreviatedMonth` is expected to fail.
+
 **Cost.** Such directories must be passed as arguments in their order.

@@ -414,6 +414,12 @@ class FileOrderTest {
     }
 
     @Test
+    @ExpectedToFail(value = "a later mm= may hold minutes", withExceptions = AssertionError.class)
+    void sortsOrReportsADayPartitionBeforeAnAbbreviatedMonth() {
+        assertSortedOrReported(List.of("yyyy=2027/dd=31/mm=01/0.csv", "yyyy=2027/dd=01/mm=02/0.csv"));
+    }
+
+    @Test
     void acceptsArgumentsWithTheYearLastInAnOrderOfNoShellPattern() {
         assertThat(FileOrder.findTextOrder(List.of(Path.of("12-31-2026.csv"), Path.of("1-1-2027.csv"))))
                 .isNull();
