@@ -38,3 +38,6 @@ None for the new text.
 
 `RebootWithCutLinkScenarioTest`. `updateSucceedsAfterARebootOfAllMembers` and `countSucceedsThroughTheRebootedNode` are expected to fail.
 `errorNamesTheLinkAndItsRepairEndsTheWait` failed with the old text.
+
+For a disk replacement, `countSucceedsThroughTheNodeWithAReplacedDisk` and `errorNamesTheLinkAfterADiskReplacement` are expected to fail: the count gets no result, and the node adds no reason to its error.
+`repairOfTheLinkEndsTheWaitAfterADiskReplacement` shows that another node serves meanwhile, and that the new node serves once the link is repaired.

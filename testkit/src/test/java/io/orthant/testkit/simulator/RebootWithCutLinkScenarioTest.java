@@ -62,6 +62,44 @@ class RebootWithCutLinkScenarioTest {
         scenario.healAndCheck();
     }
 
+    @Test
+    @ExpectedToFail(value = "n2 reaches only one replica that attests", withExceptions = AssertionError.class)
+    void countSucceedsThroughTheNodeWithAReplacedDisk() {
+        replaceDisk("n2");
+
+        assertThat(scenario.clients.tryCount(scenario.getNode("n2"), IdInterval.ALL))
+                .as("count through n2")
+                .isTrue();
+    }
+
+    @Test
+    @ExpectedToFail(value = "only unverified replicas report their wait", withExceptions = AssertionError.class)
+    void errorNamesTheLinkAfterADiskReplacement() {
+        replaceDisk("n2");
+
+        assertThat(scenario.getNode("n2").describeRebootWait()).contains("network links");
+    }
+
+    @Test
+    void repairOfTheLinkEndsTheWaitAfterADiskReplacement() {
+        replaceDisk("n2");
+
+        scenario.countInterval(IdInterval.ALL);
+        network.healLinks();
+        scenario.runForMillis(5000);
+        assertThat(scenario.clients.tryCount(scenario.getNode("n2"), IdInterval.ALL))
+                .as("count through n2")
+                .isTrue();
+    }
+
+    private void replaceDisk(String nodeId) {
+        SimulatedNode node = scenario.getNode(nodeId);
+        node.getMachine().cutPower();
+        node.getMachine().getDisk().deleteAllFiles();
+        node.start();
+        scenario.runForMillis(30_000);
+    }
+
     private void rebootNodes(List<String> nodeIds) {
         nodeIds.forEach(nodeId -> scenario.getNode(nodeId).getMachine().cutPower());
         nodeIds.forEach(nodeId -> scenario.getNode(nodeId).start());
