@@ -75,6 +75,7 @@ final class DirectorySync {
     private int controllerNodeCount;
     private int reportedRangeCount;
     private boolean isReportScheduled;
+    private boolean hasReportedToController;
 
     /** A controller has counted this process as a member, so a removal of its node ID means this very process. */
     private boolean wasAdmitted;
@@ -226,6 +227,7 @@ final class DirectorySync {
         if (membership.hasJoined()) {
             List<RangeReport> ranges = rangeReports.get();
             reportedRangeCount = ranges.size();
+            hasReportedToController |= directory.getRoutes().findSystemRoute() != null;
             sendToController(new NodeReport(
                     directory.getSelf(),
                     directory.getBootId(),
@@ -282,7 +284,9 @@ final class DirectorySync {
                             + " with a new, empty data directory",
                     environment.nodeId());
         }
-        if (!reply.delta().cursor().equals(Cursor.NONE)) {
+        // An earlier reply answers an earlier process of this node, and its cursor covers changes that this one may
+        // lack.
+        if (hasReportedToController && !reply.delta().cursor().equals(Cursor.NONE)) {
             controllerCursor = reply.delta().cursor();
         }
         sendMembersIfMissing(controllerNodeId);
