@@ -17,3 +17,10 @@
 No fix was tried: `sortsOrReportsADayPartitionBeforeAnAbbreviatedMonth` is expected to fail.
 
 **Cost.** Such directories must be passed as arguments in their order.
+
+**A further round.** An independent tester (a model), area `final fixes`, found five more pairs: `ds=` and `yy=` after a smaller unit, `mm=` after a day, `crm+31+01+27`, and the Spanish `a. m.`.
+All are now refused, as is the `dd=` pair above; a `mm=` counts as a month directly after a day. Their cases in `FileOrderTest` failed before.
+This was the sixth fix of this kind, and each tester found more spellings, so expect others. Only a check of the rows for conflicting operations, or a refusal of every directory with removals, would end that.
+
+The same tester found six constructed pairs that loaded in the right order before and are now refused. `hour=09/is_update=1/` is refused because `is_update=` contains `date=`.
+A word boundary would accept `eventDate=` in a wrong order again, so that stays: `acceptsAPartitionKeyThatOnlyEndsLikeATimeUnit` is expected to fail.

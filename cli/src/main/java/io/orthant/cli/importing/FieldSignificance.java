@@ -41,17 +41,18 @@ final class FieldSignificance {
             Pattern.compile("(" + YEAR + ")(?:[-._/][0-9]{1,2}){2}[-._/](" + YEAR + ")(?![-._]?[0-9])");
     private static final Pattern CLOCK_TIME = Pattern.compile("[0-9]{1,2}(?:(?::|%3A)[0-9]{2})+");
     private static final Pattern TWELVE_HOUR_TIME = Pattern.compile("(?<![0-9])[0-9]+(?:" + TIME_SEPARATOR
-            + "[0-9]{2}){0,2}" + "(?:[.,][0-9]+)?(?:[-_.+\\h]|%20)?(?i:[ap]\\.?m)(?![A-Za-z])");
+            + "[0-9]{2}){0,2}" + "(?:[.,][0-9]+)?(?:[-_.+\\h]|%20)?(?i:[ap]\\.?\\h?m)(?![A-Za-z])");
 
     /** The counters of a task and of its files, as Spark, Flink, Snowflake and Kafka Connect write them. */
     private static final Pattern TASK_COUNTERS = Pattern.compile("part-[0-9]{5}-|part-[0-9]+-[0-9]+(?![-_.]?[0-9])"
             + "|_[0-9]{1,3}_[0-9]{1,3}_0(?![-_]?[0-9])|\\+(?!(?:[0-9]{1,2}\\+){1,2}" + YEAR
-            + "(?![0-9]))[0-9]+\\+[0-9]+");
+            + "(?![0-9])|(?:[0-9]{1,2}\\+){2}[0-9]{2}(?![0-9]))[0-9]+\\+[0-9]+");
 
     /** In descending significance. */
     private static final List<String> TIME_PARTITION_KEYS = List.of(
             "year=",
             "yyyy=",
+            "/yy=",
             "quarter=",
             "month=",
             "mm=",
@@ -60,6 +61,7 @@ final class FieldSignificance {
             "dd=",
             "date=",
             "dt=",
+            "/ds=",
             "hour=",
             "hh=",
             "hr=");
@@ -159,14 +161,16 @@ final class FieldSignificance {
         return FIELD.matcher(rest).results().map(MatchResult::group).toList();
     }
 
-    /** As in {@code month=12/year=2026/}. A later {@code mm=} does not count, since it may hold minutes. */
+    /** As in {@code month=12/year=2026/}. A later {@code mm=} counts only directly after a day, since it may hold minutes. */
     private static boolean precedesLargerTimeUnit(String name, MatchResult value) {
         String prefix = name.substring(0, value.start()).toLowerCase(Locale.ROOT);
         String rest = name.substring(value.end()).toLowerCase(Locale.ROOT);
         return TIME_PARTITION_KEYS.stream().anyMatch(prefix::endsWith)
                 && TIME_PARTITION_KEYS.stream()
                         .takeWhile(key -> !prefix.endsWith(key))
-                        .anyMatch(key -> !key.equals("mm=") && rest.contains(key));
+                        .anyMatch(key -> key.equals("mm=")
+                                ? (prefix.endsWith("dd=") || prefix.endsWith("day=")) && rest.startsWith("/mm=")
+                                : rest.contains(key));
     }
 
     private static boolean mayBeLaterCalendarField(List<String> firstFields, List<String> secondFields, int index) {

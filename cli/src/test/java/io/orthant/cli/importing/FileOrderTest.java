@@ -378,6 +378,11 @@ class FileOrderTest {
     @ValueSource(
             strings = {
                 "2027-01-09 11.05.00\u202fAM.csv|2027-01-09 1.05.00\u202fPM.csv",
+                "2027-01-09 11.05.00 a.\u00a0m..csv|2027-01-09 1.05.00 p.\u00a0m..csv",
+                "crm+31+01+27.csv|crm+01+02+27.csv",
+                "day=31/mm=01/0.csv|day=01/mm=02/0.csv",
+                "mm=12/yy=26/0.csv|mm=01/yy=27/0.csv",
+                "hour=23/ds=2027-01-09/0.csv|hour=01/ds=2027-01-10/0.csv",
                 "2027-01-09 11.05.00 a.m..csv|2027-01-09 01.05.00 p.m..csv",
                 "2027-01-09_11-05-00.123_AM.csv|2027-01-09_01-05-00.456_PM.csv",
                 "crm+2027-01-09+11.05.00+AM.csv|crm+2027-01-09+01.05.00+PM.csv",
@@ -414,9 +419,28 @@ class FileOrderTest {
     }
 
     @Test
-    @ExpectedToFail(value = "a later mm= may hold minutes", withExceptions = AssertionError.class)
     void sortsOrReportsADayPartitionBeforeAnAbbreviatedMonth() {
         assertSortedOrReported(List.of("yyyy=2027/dd=31/mm=01/0.csv", "yyyy=2027/dd=01/mm=02/0.csv"));
+    }
+
+    @Test
+    void acceptsAMinutePartitionAfterAnHour() {
+        assertThat(findAmbiguities("dd=09/hh=23/mm=55/0.csv", "dd=10/hh=00/mm=05/0.csv"))
+                .isEmpty();
+    }
+
+    @Test
+    @ExpectedToFail(value = "is_update= ends with the key date=", withExceptions = AssertionError.class)
+    void acceptsAPartitionKeyThatOnlyEndsLikeATimeUnit() {
+        assertThat(findAmbiguities(
+                        "dt=2027-01-09/hour=09/is_update=1/data_7.csv", "dt=2027-01-09/hour=10/is_update=1/data_1.csv"))
+                .isEmpty();
+    }
+
+    private static List<FileOrder.Ambiguity<String>> findAmbiguities(String... names) {
+        List<FileOrder.Ambiguity<String>> ambiguities = new ArrayList<>();
+        FileOrder.sortByName(List.of(names), name -> name, ambiguities::add);
+        return ambiguities;
     }
 
     @Test
