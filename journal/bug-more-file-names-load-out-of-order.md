@@ -14,7 +14,7 @@
 **Still open.** `slot=1040` and `slot=12` cannot be told from `offset=1040` and `offset=12`, which must load. No fix was tried: `sortsOrReportsTimesUnderAnUnknownPartitionKey` is expected to fail.
 
 `yyyy=2027/dd=01/mm=02` sorts before `yyyy=2027/dd=31/mm=01` without an error, because a later `mm=` is ignored even after `dd=`. A review of the fix suspected it, and a unit test confirmed it.
-No fix was tried: `sortsOrReportsADayPartitionBeforeAnAbbreviatedMonth` is expected to fail.
+Its test is `sortsOrReportsADayPartitionBeforeAnAbbreviatedMonth`.
 
 **Cost.** Such directories must be passed as arguments in their order.
 
@@ -24,3 +24,6 @@ This was the sixth fix of this kind, and each tester found more spellings, so ex
 
 The same tester found six constructed pairs that loaded in the right order before and are now refused. `hour=09/is_update=1/` is refused because `is_update=` contains `date=`.
 A word boundary would accept `eventDate=` in a wrong order again, so that stays: `acceptsAPartitionKeyThatOnlyEndsLikeATimeUnit` is expected to fail.
+
+That round caused a needless refusal too, which an independent tester (a model), area `closing`, found. `crm+2027+01+09+09+30+00.csv` had loaded only because it passed for Kafka Connect's counters.
+The fix stays, since a wrong order is worse than a refusal. `acceptsATimestampWithPlusSigns` is expected to fail; reading `+` as a separator of dates is untried.

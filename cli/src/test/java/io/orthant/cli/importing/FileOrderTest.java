@@ -437,6 +437,13 @@ class FileOrderTest {
                 .isEmpty();
     }
 
+    @Test
+    @ExpectedToFail(value = "a plus sign is no separator of a date or a time", withExceptions = AssertionError.class)
+    void acceptsATimestampWithPlusSigns() {
+        assertThat(findAmbiguities("crm+2027+01+09+09+30+00.csv", "crm+2027+01+09+10+15+00.csv"))
+                .isEmpty();
+    }
+
     private static List<FileOrder.Ambiguity<String>> findAmbiguities(String... names) {
         List<FileOrder.Ambiguity<String>> ambiguities = new ArrayList<>();
         FileOrder.sortByName(List.of(names), name -> name, ambiguities::add);
