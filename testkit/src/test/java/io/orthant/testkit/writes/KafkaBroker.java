@@ -70,6 +70,8 @@ final class KafkaBroker implements AutoCloseable {
                         "transaction.state.log.min.isr=1",
                         "transaction.state.log.num.partitions=1",
                         "log.cleaner.backoff.ms=200",
+                        // Otherwise a metadata request of the producer can recreate a topic that a test has deleted.
+                        "auto.create.topics.enable=false",
                         "group.initial.rebalance.delay.ms=0",
                         "group.consumer.min.heartbeat.interval.ms=500",
                         "group.consumer.heartbeat.interval.ms=500",
