@@ -15,6 +15,7 @@
     <module>client</module>
     <module>server</module>
     <module>benchmarks</module>
+    <module>kafka</module>
     <module>cli</module>
     <module>testkit</module>
   </modules>
@@ -121,6 +122,11 @@
       <dependency>
         <groupId>io.orthant</groupId>
         <artifactId>orthant-benchmarks</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.orthant</groupId>
+        <artifactId>orthant-kafka</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

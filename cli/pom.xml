@@ -23,9 +23,8 @@
       <artifactId>picocli</artifactId>
     </dependency>
     <dependency>
-      <groupId>org.apache.kafka</groupId>
-      <artifactId>kafka-clients</artifactId>
-      <version>4.4.0</version>
+      <groupId>io.orthant</groupId>
+      <artifactId>orthant-kafka</artifactId>
     </dependency>
     <dependency>
       <groupId>dev.hardwood</groupId>

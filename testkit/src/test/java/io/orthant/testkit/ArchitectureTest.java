@@ -7,6 +7,7 @@ import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 
@@ -14,6 +15,7 @@ class ArchitectureTest {
     /** Each package may depend only on later ones. */
     private static final List<String> LAYERS = List.of(
             "cli",
+            "kafka",
             "benchmarks",
             "server.node",
             "server.http",
@@ -25,6 +27,7 @@ class ArchitectureTest {
             "server.placement",
             "server.replica",
             "server.wal",
+            "server.rpc",
             "server.transport",
             "server.codec",
             "server.trace",
@@ -33,12 +36,47 @@ class ArchitectureTest {
             "raft",
             "bitmap");
 
+    /** The subpackages of a package. Each may depend only on later ones, and not on the classes of the package itself. */
+    private static final Map<String, List<String>> SUBLAYERS = Map.of(
+            "cli.command", List.of("bench", "admin", "write", "query", "support"),
+            "cli.importing", List.of("source", "parquet"),
+            "server.ingest", List.of("format", "batch"),
+            "server.coordinator.write", List.of("service", "locks", "dispatch", "protocol"),
+            "server.coordinator.read",
+                    List.of(
+                            "breakdown",
+                            "export",
+                            "admission",
+                            "context",
+                            "fanout",
+                            "quorum",
+                            "service",
+                            "encoding",
+                            "rpc",
+                            "protocol"),
+            "server.placement", List.of("controller", "admin", "agent", "membership", "directory", "cluster", "policy"),
+            "server.replica",
+                    List.of(
+                            "recovery",
+                            "voters",
+                            "snapshot",
+                            "maintenance",
+                            "group",
+                            "store",
+                            "limits",
+                            "protocol",
+                            "state",
+                            "range",
+                            "tags",
+                            "streams"));
+
     private static final String[] DETERMINISTIC_PACKAGES = toPatterns(List.of(
             "server.recovery",
             "server.coordinator",
             "server.placement",
             "server.replica",
             "server.wal",
+            "server.rpc",
             "raft",
             "bitmap"));
 
@@ -49,13 +87,33 @@ class ArchitectureTest {
 
     @Test
     void dependenciesPointDownTheLayers() {
-        for (int index = 1; index < LAYERS.size(); index++) {
+        checkOrder(LAYERS);
+    }
+
+    @Test
+    void dependenciesPointDownTheSublayers() {
+        SUBLAYERS.forEach((parent, names) -> {
+            List<String> sublayers =
+                    names.stream().map(name -> parent + "." + name).toList();
+            checkOrder(sublayers);
             noClasses()
                     .that()
-                    .resideInAnyPackage(toPatterns(LAYERS.subList(index, index + 1)))
+                    .resideInAnyPackage(toPatterns(sublayers))
                     .should()
                     .dependOnClassesThat()
-                    .resideInAnyPackage(toPatterns(LAYERS.subList(0, index)))
+                    .resideInAPackage("io.orthant." + parent)
+                    .check(CLASSES);
+        });
+    }
+
+    private static void checkOrder(List<String> layers) {
+        for (int index = 1; index < layers.size(); index++) {
+            noClasses()
+                    .that()
+                    .resideInAnyPackage(toPatterns(layers.subList(index, index + 1)))
+                    .should()
+                    .dependOnClassesThat()
+                    .resideInAnyPackage(toPatterns(layers.subList(0, index)))
                     .check(CLASSES);
         }
     }

@@ -6,7 +6,7 @@ import io.orthant.client.OrthantClient;
 import io.orthant.client.OrthantException;
 import io.orthant.client.api.IdType;
 import io.orthant.client.api.StopSafety;
-import io.orthant.server.replica.RestoreFence;
+import io.orthant.server.replica.range.RestoreFence;
 import io.orthant.server.runtime.AnchorFiles;
 import io.orthant.server.security.SecurityDirectory;
 import java.io.IOException;

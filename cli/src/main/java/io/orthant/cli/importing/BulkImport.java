@@ -1,5 +1,10 @@
 package io.orthant.cli.importing;
 
+import io.orthant.cli.importing.source.ImportSettings;
+import io.orthant.cli.importing.source.PartsInputStream;
+import io.orthant.cli.importing.source.ReaderBudget;
+import io.orthant.cli.importing.source.Source;
+import io.orthant.cli.importing.source.SourceList;
 import io.orthant.client.BundleWriter;
 import io.orthant.client.ErrorCode;
 import io.orthant.client.OrthantClient;

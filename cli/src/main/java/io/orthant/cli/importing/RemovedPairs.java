@@ -4,6 +4,7 @@ import io.netty.util.collection.LongObjectHashMap;
 import io.orthant.bitmap.expression.TagNames;
 import io.orthant.bitmap.ids.IdSet;
 import io.orthant.bitmap.ids.UpdateBatch;
+import io.orthant.cli.importing.source.Source;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

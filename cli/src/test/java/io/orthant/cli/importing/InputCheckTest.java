@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import io.orthant.cli.importing.source.ImportSettings;
+import io.orthant.cli.importing.source.SourceList;
 import io.orthant.client.api.IdType;
 import io.orthant.client.api.TableColumns;
 import java.io.DataOutputStream;

@@ -1,7 +1,7 @@
 package io.orthant.server.backup;
 
 import io.orthant.server.backup.Manifest.FileEntry;
-import io.orthant.server.coordinator.read.PinnedRange;
+import io.orthant.server.coordinator.read.export.PinnedRange;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

@@ -5,10 +5,10 @@ import io.orthant.server.coordinator.read.QueryCoordinator;
 import io.orthant.server.coordinator.tags.TagCoordinator;
 import io.orthant.server.coordinator.write.WriteCoordinator;
 import io.orthant.server.ingest.Importer;
-import io.orthant.server.placement.ClusterAdmin;
-import io.orthant.server.placement.ClusterView;
+import io.orthant.server.placement.cluster.ClusterAdmin;
+import io.orthant.server.placement.cluster.ClusterView;
 import io.orthant.server.recovery.RecoveryCoordinator;
-import io.orthant.server.replica.VoterReporter;
+import io.orthant.server.replica.voters.VoterReporter;
 import io.orthant.server.security.TokenRegistry;
 
 /** The components of a node that the API exposes. */

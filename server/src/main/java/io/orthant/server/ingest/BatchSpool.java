@@ -3,6 +3,7 @@ package io.orthant.server.ingest;
 import io.orthant.bitmap.ids.UpdateBatch;
 import io.orthant.bitmap.segment.InputFile;
 import io.orthant.server.codec.Checksums;
+import io.orthant.server.ingest.batch.ImportBatch;
 import io.orthant.server.runtime.Disk;
 import io.orthant.server.runtime.Disk.OutputFile;
 import java.io.Closeable;

@@ -3,7 +3,7 @@ package io.orthant.server.ingest;
 import io.orthant.bitmap.IdInterval;
 import io.orthant.bitmap.ids.IdSet;
 import io.orthant.bitmap.ids.UpdateBatch;
-import io.orthant.server.placement.ClusterAdmin;
+import io.orthant.server.placement.cluster.ClusterAdmin;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;

@@ -2,7 +2,8 @@ package io.orthant.server.ingest;
 
 import io.orthant.client.ErrorCode;
 import io.orthant.client.OrthantException;
-import io.orthant.server.placement.ClusterAdmin;
+import io.orthant.server.ingest.batch.ImportBatch;
+import io.orthant.server.placement.cluster.ClusterAdmin;
 import io.orthant.server.runtime.Disk;
 import java.io.Closeable;
 import java.io.IOException;

@@ -6,6 +6,7 @@ import io.orthant.bitmap.ids.UpdateBatch;
 import io.orthant.bitmap.ids.UpdateBatch.Kind;
 import io.orthant.client.ErrorCode;
 import io.orthant.client.OrthantException;
+import io.orthant.server.ingest.batch.ImportBatch;
 import java.util.HashMap;
 import java.util.Map;
 

@@ -3,7 +3,7 @@ package io.orthant.server.node;
 import io.orthant.bitmap.evaluation.Evaluator;
 import io.orthant.client.ClientBuilder;
 import io.orthant.client.OrthantClient;
-import io.orthant.server.placement.PlacementOptions;
+import io.orthant.server.placement.cluster.PlacementOptions;
 import io.orthant.server.runtime.ThreadPriority;
 import io.orthant.server.security.SecurityDirectory;
 import io.orthant.server.security.SecurityOptions;

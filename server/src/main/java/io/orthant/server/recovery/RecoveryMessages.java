@@ -1,7 +1,7 @@
 package io.orthant.server.recovery;
 
-import io.orthant.server.placement.DirectoryRecovery.DirectoryReport;
-import io.orthant.server.replica.ReplicaRecovery.StoreReport;
+import io.orthant.server.placement.directory.DirectoryRecovery.DirectoryReport;
+import io.orthant.server.replica.recovery.ReplicaRecovery.StoreReport;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

@@ -1,7 +1,7 @@
 package io.orthant.server.recovery;
 
-import io.orthant.server.placement.ClusterView;
-import io.orthant.server.placement.DirectoryRecovery;
+import io.orthant.server.placement.cluster.ClusterView;
+import io.orthant.server.placement.directory.DirectoryRecovery;
 import io.orthant.server.recovery.RecoveryFile.Committed;
 import io.orthant.server.recovery.RecoveryFile.Prepared;
 import io.orthant.server.recovery.RecoveryFile.Superseded;
@@ -12,9 +12,9 @@ import io.orthant.server.recovery.RecoveryMessages.RecoveryMessage;
 import io.orthant.server.recovery.RecoveryMessages.Release;
 import io.orthant.server.recovery.RecoveryMessages.ReportReply;
 import io.orthant.server.recovery.RecoveryMessages.ReportRequest;
-import io.orthant.server.replica.RangePlan;
-import io.orthant.server.replica.ReplicaRecovery;
-import io.orthant.server.replica.ReplicaRecovery.StoreReport;
+import io.orthant.server.replica.recovery.RangePlan;
+import io.orthant.server.replica.recovery.ReplicaRecovery;
+import io.orthant.server.replica.recovery.ReplicaRecovery.StoreReport;
 import io.orthant.server.runtime.Environment;
 import io.orthant.server.transport.Transport;
 import io.orthant.server.transport.Transport.Lane;

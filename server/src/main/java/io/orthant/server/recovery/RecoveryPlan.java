@@ -1,8 +1,8 @@
 package io.orthant.server.recovery;
 
-import io.orthant.server.placement.NodeInfo;
-import io.orthant.server.placement.PlacementMessages.Metadata;
-import io.orthant.server.replica.RangePlan;
+import io.orthant.server.placement.cluster.NodeInfo;
+import io.orthant.server.placement.cluster.PlacementMessages.Metadata;
+import io.orthant.server.replica.recovery.RangePlan;
 import java.util.List;
 
 /**

@@ -11,24 +11,51 @@ import io.orthant.raft.Member;
 import io.orthant.raft.RaftLog;
 import io.orthant.raft.RaftMessage;
 import io.orthant.raft.RaftNode;
-import io.orthant.server.replica.LogRecords.ReplicaImage;
-import io.orthant.server.replica.ReplicaMessages.ChunkRequest;
-import io.orthant.server.replica.ReplicaMessages.ChunkResponse;
-import io.orthant.server.replica.ReplicaMessages.CommittedHistory;
-import io.orthant.server.replica.ReplicaMessages.ConversionReport;
-import io.orthant.server.replica.ReplicaMessages.Envelope;
-import io.orthant.server.replica.ReplicaMessages.LimitReport;
-import io.orthant.server.replica.ReplicaMessages.RaftFrame;
-import io.orthant.server.replica.ReplicaMessages.ReachabilityQuery;
-import io.orthant.server.replica.ReplicaMessages.ReachabilityReply;
-import io.orthant.server.replica.ReplicaMessages.RemovalQuery;
-import io.orthant.server.replica.ReplicaMessages.ReplicaMissing;
-import io.orthant.server.replica.ReplicaMessages.ReplicaRemoved;
-import io.orthant.server.replica.ReplicaMessages.SnapshotOffer;
-import io.orthant.server.replica.ReplicaMessages.StateDigestReport;
-import io.orthant.server.replica.ReplicaMessages.StopNotice;
-import io.orthant.server.replica.ReplicaMessages.TagClaimRequest;
-import io.orthant.server.replica.ReplicaMessages.VoterReport;
+import io.orthant.server.replica.group.RaftChannel;
+import io.orthant.server.replica.group.Replica;
+import io.orthant.server.replica.group.ReplicaRegistry;
+import io.orthant.server.replica.group.UpdateRunner;
+import io.orthant.server.replica.limits.MemoryBudget;
+import io.orthant.server.replica.maintenance.Checkpointer;
+import io.orthant.server.replica.maintenance.Defragmenter;
+import io.orthant.server.replica.maintenance.Evictor;
+import io.orthant.server.replica.maintenance.IntegrityChecker;
+import io.orthant.server.replica.protocol.ReplicaMessages.ChunkRequest;
+import io.orthant.server.replica.protocol.ReplicaMessages.ChunkResponse;
+import io.orthant.server.replica.protocol.ReplicaMessages.CommittedHistory;
+import io.orthant.server.replica.protocol.ReplicaMessages.ConversionReport;
+import io.orthant.server.replica.protocol.ReplicaMessages.Envelope;
+import io.orthant.server.replica.protocol.ReplicaMessages.LimitReport;
+import io.orthant.server.replica.protocol.ReplicaMessages.RaftFrame;
+import io.orthant.server.replica.protocol.ReplicaMessages.ReachabilityQuery;
+import io.orthant.server.replica.protocol.ReplicaMessages.ReachabilityReply;
+import io.orthant.server.replica.protocol.ReplicaMessages.RemovalQuery;
+import io.orthant.server.replica.protocol.ReplicaMessages.ReplicaMissing;
+import io.orthant.server.replica.protocol.ReplicaMessages.ReplicaRemoved;
+import io.orthant.server.replica.protocol.ReplicaMessages.SnapshotOffer;
+import io.orthant.server.replica.protocol.ReplicaMessages.StateDigestReport;
+import io.orthant.server.replica.protocol.ReplicaMessages.StopNotice;
+import io.orthant.server.replica.protocol.ReplicaMessages.TagClaimRequest;
+import io.orthant.server.replica.protocol.ReplicaMessages.VoterReport;
+import io.orthant.server.replica.range.LocalReplica;
+import io.orthant.server.replica.range.LogRecords.ReplicaImage;
+import io.orthant.server.replica.range.RangeDescriptor;
+import io.orthant.server.replica.range.RangeImage;
+import io.orthant.server.replica.range.ReplicaTicks;
+import io.orthant.server.replica.recovery.ConversionBarrier;
+import io.orthant.server.replica.recovery.ReplicaRecovery;
+import io.orthant.server.replica.snapshot.RemovalChecker;
+import io.orthant.server.replica.snapshot.SnapshotReceiver;
+import io.orthant.server.replica.snapshot.SnapshotSender;
+import io.orthant.server.replica.state.RangeState;
+import io.orthant.server.replica.store.NodeStore;
+import io.orthant.server.replica.store.SegmentFiles;
+import io.orthant.server.replica.store.StoreLoader;
+import io.orthant.server.replica.store.StoredNode;
+import io.orthant.server.replica.store.StoredReplica;
+import io.orthant.server.replica.voters.SilentVoterHandler;
+import io.orthant.server.replica.voters.VoterReporter;
+import io.orthant.server.replica.voters.WitnessNotifier;
 import io.orthant.server.runtime.Environment;
 import io.orthant.server.transport.Transport;
 import java.time.Duration;
@@ -452,7 +479,7 @@ public final class ReplicaHost implements ReplicaRegistry {
             announceChange(replica);
         }
         environment.loop().execute(this::flushReplicas);
-        environment.loop().repeat(Replica.TICK_NANOS, this::tickReplicas);
+        environment.loop().repeat(ReplicaTicks.TICK_NANOS, this::tickReplicas);
         integrityChecker.start();
         startTasks.forEach(Runnable::run);
     }
@@ -474,7 +501,7 @@ public final class ReplicaHost implements ReplicaRegistry {
         if (laggingRangeIds.isEmpty() || environment.loop().getNanoTime() - deadlineNanos >= 0) {
             hasCaughtUp = true;
         } else {
-            environment.loop().schedule(Replica.TICK_NANOS, () -> pollCatchUp(laggingRangeIds, deadlineNanos));
+            environment.loop().schedule(ReplicaTicks.TICK_NANOS, () -> pollCatchUp(laggingRangeIds, deadlineNanos));
         }
     }
 
@@ -493,7 +520,7 @@ public final class ReplicaHost implements ReplicaRegistry {
         if (replicas.values().stream()
                 .anyMatch(replica -> replica.isLeader()
                         && replica.getDescriptor().configuration().getVoterCount() > 1)) {
-            environment.loop().schedule(Replica.TICK_NANOS, () -> transferLeaderships(callback));
+            environment.loop().schedule(ReplicaTicks.TICK_NANOS, () -> transferLeaderships(callback));
         } else {
             callback.run();
         }
@@ -511,7 +538,7 @@ public final class ReplicaHost implements ReplicaRegistry {
         memory.getLimitExchange().tick(environment, transport, replicas.values());
         evictor.startSweepIfDue(replicas.values());
         defragmenter.startRoundIfDue(replicas.values());
-        if (tickCount++ % Replica.TICKS_PER_SECOND == 0) {
+        if (tickCount++ % ReplicaTicks.TICKS_PER_SECOND == 0) {
             witnessNotifier.reportPosition();
             voterReporter.checkReplicas(replicas.values(), isDiskStalled);
             silentVoterHandler.queryLinks();

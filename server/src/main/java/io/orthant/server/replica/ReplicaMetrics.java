@@ -1,6 +1,9 @@
 package io.orthant.server.replica;
 
 import io.micrometer.core.instrument.MeterRegistry;
+import io.orthant.server.replica.group.Replica;
+import io.orthant.server.replica.limits.MemoryBudget;
+import io.orthant.server.replica.store.NodeStore;
 import java.util.Collection;
 import java.util.concurrent.atomic.AtomicLong;
 

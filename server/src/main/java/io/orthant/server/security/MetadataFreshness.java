@@ -1,6 +1,6 @@
 package io.orthant.server.security;
 
-import io.orthant.server.placement.ClusterAdmin;
+import io.orthant.server.placement.cluster.ClusterAdmin;
 import io.orthant.server.runtime.EventLoop;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;

@@ -18,7 +18,7 @@ import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpVersion;
 import io.orthant.client.ErrorCode;
 import io.orthant.client.OrthantException;
-import io.orthant.server.coordinator.read.ExportStream;
+import io.orthant.server.coordinator.read.export.ExportStream;
 import io.orthant.server.http.exchange.AccessControl;
 import io.orthant.server.http.exchange.ConnectionHandler;
 import io.orthant.server.http.exchange.Dispatcher;

@@ -3,8 +3,8 @@ package io.orthant.server.node;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.orthant.server.codec.RecordCodec;
-import io.orthant.server.replica.Command;
-import io.orthant.server.replica.LogRecords;
+import io.orthant.server.replica.range.Command;
+import io.orthant.server.replica.range.LogRecords;
 import java.io.IOException;
 import java.lang.reflect.Field;
 import java.nio.file.Files;
@@ -29,14 +29,14 @@ class FormatVersionTest {
         int version = (int) readConstant("wal.LogFormat", "VERSION");
         assertSchemaIsPinned("log", version, new RecordCodec(LogRecords.TYPES));
         assertSchemaIsPinned("log-command", version, new RecordCodec(Command.TYPES));
-        assertSchemaIsPinned("log-tags", version, (RecordCodec) readConstant("replica.TagImage", "CODEC"));
+        assertSchemaIsPinned("log-tags", version, (RecordCodec) readConstant("replica.range.TagImage", "CODEC"));
     }
 
     @Test
     void directorySchemaMatchesItsVersion() throws Exception {
         assertSchemaIsPinned(
-                "directory", (int) readConstant("placement.DirectoryStore", "FORMAT_VERSION"), (RecordCodec)
-                        readConstant("placement.DirectoryStore", "CODEC"));
+                "directory", (int) readConstant("placement.directory.DirectoryStore", "FORMAT_VERSION"), (RecordCodec)
+                        readConstant("placement.directory.DirectoryStore", "CODEC"));
     }
 
     @Test
@@ -48,9 +48,9 @@ class FormatVersionTest {
     /** A failure means that a changed record needs a predecessor in {@code Format3} or {@code DirectoryFormat1}. These two files never change. */
     @Test
     void decodersOfEarlierReleasesMatchTheirSchemas() throws Exception {
-        assertThat(((RecordCodec) readConstant("replica.Format3", "LOG_DECODER")).describeSchema())
+        assertThat(((RecordCodec) readConstant("replica.store.Format3", "LOG_DECODER")).describeSchema())
                 .isEqualTo(Files.readString(SCHEMA_DIRECTORY.resolve("log-3.txt")));
-        assertThat(((RecordCodec) readConstant("placement.DirectoryFormat1", "DECODER")).describeSchema())
+        assertThat(((RecordCodec) readConstant("placement.directory.DirectoryFormat1", "DECODER")).describeSchema())
                 .isEqualTo(Files.readString(SCHEMA_DIRECTORY.resolve("directory-1.txt")));
     }
 
@@ -60,7 +60,7 @@ class FormatVersionTest {
         String commandSchema = new RecordCodec(Command.TYPES).describeSchema();
         assertThat(removeAlternatives(commandSchema, Set.of("LoadStreams", "MeasureTargets", "FindUnknownUsers")))
                 .isEqualTo(Files.readString(SCHEMA_DIRECTORY.resolve("log-command-3.txt")));
-        assertThat(((RecordCodec) readConstant("replica.TagImage", "CODEC")).describeSchema())
+        assertThat(((RecordCodec) readConstant("replica.range.TagImage", "CODEC")).describeSchema())
                 .isEqualTo(Files.readString(SCHEMA_DIRECTORY.resolve("log-tags-3.txt")));
     }
 

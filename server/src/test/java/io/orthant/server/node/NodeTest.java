@@ -3,7 +3,7 @@ package io.orthant.server.node;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.orthant.server.placement.PlacementOptions;
+import io.orthant.server.placement.cluster.PlacementOptions;
 import io.orthant.server.runtime.AnchorFiles;
 import io.orthant.server.runtime.DirectoryDisk;
 import io.orthant.server.security.NodeSecurity;

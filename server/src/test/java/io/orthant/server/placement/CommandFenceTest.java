@@ -4,7 +4,11 @@ import static io.orthant.server.placement.PlacementCluster.TIMEOUT;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.orthant.server.replica.RangeDescriptor;
+import io.orthant.server.placement.cluster.ClusterAdmin;
+import io.orthant.server.placement.cluster.CommandOptions;
+import io.orthant.server.placement.cluster.NodeState;
+import io.orthant.server.placement.controller.CommandFence;
+import io.orthant.server.replica.range.RangeDescriptor;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;

@@ -4,8 +4,9 @@ import static io.orthant.server.placement.PlacementCluster.CHUNK;
 import static io.orthant.server.placement.PlacementCluster.TIMEOUT;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.orthant.server.replica.LocalReplica;
-import io.orthant.server.replica.RangeDescriptor;
+import io.orthant.server.placement.cluster.ClusterAdmin;
+import io.orthant.server.replica.range.LocalReplica;
+import io.orthant.server.replica.range.RangeDescriptor;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;

@@ -6,6 +6,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.orthant.bitmap.IdInterval;
+import io.orthant.server.placement.cluster.ClusterAdmin;
+import io.orthant.server.placement.cluster.NodeInfo;
+import io.orthant.server.placement.cluster.NodeState;
+import io.orthant.server.placement.cluster.RangeInfo;
 import io.orthant.server.simulated.SimulatedNetwork;
 import java.time.Duration;
 import java.util.ArrayList;

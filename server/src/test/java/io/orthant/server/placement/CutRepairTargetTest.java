@@ -3,6 +3,7 @@ package io.orthant.server.placement;
 import static io.orthant.server.placement.PlacementCluster.TIMEOUT;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.orthant.server.placement.cluster.RangeInfo;
 import java.util.List;
 import java.util.Objects;
 import org.junit.jupiter.api.Test;

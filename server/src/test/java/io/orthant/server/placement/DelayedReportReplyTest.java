@@ -2,9 +2,9 @@ package io.orthant.server.placement;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.orthant.server.placement.PlacementMessages.Cursor;
-import io.orthant.server.placement.PlacementMessages.NodeReport;
-import io.orthant.server.placement.PlacementMessages.ReportReply;
+import io.orthant.server.placement.cluster.PlacementMessages.Cursor;
+import io.orthant.server.placement.cluster.PlacementMessages.NodeReport;
+import io.orthant.server.placement.cluster.PlacementMessages.ReportReply;
 import io.orthant.server.transport.Transport.Lane;
 import java.util.ArrayList;
 import java.util.List;

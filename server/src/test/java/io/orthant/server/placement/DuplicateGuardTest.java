@@ -2,10 +2,18 @@ package io.orthant.server.placement;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.orthant.server.placement.PlacementMessages.Cursor;
-import io.orthant.server.placement.PlacementMessages.DirectoryRequest;
-import io.orthant.server.placement.PlacementMessages.DuplicateNodeNotice;
-import io.orthant.server.placement.PlacementMessages.MemberRecord;
+import io.orthant.server.placement.agent.DirectorySync;
+import io.orthant.server.placement.cluster.NodeInfo;
+import io.orthant.server.placement.cluster.NodeState;
+import io.orthant.server.placement.cluster.PlacementMessages.Cursor;
+import io.orthant.server.placement.cluster.PlacementMessages.DirectoryRequest;
+import io.orthant.server.placement.cluster.PlacementMessages.DuplicateNodeNotice;
+import io.orthant.server.placement.cluster.PlacementMessages.MemberRecord;
+import io.orthant.server.placement.cluster.Release;
+import io.orthant.server.placement.directory.Directory;
+import io.orthant.server.placement.directory.DirectoryStore;
+import io.orthant.server.placement.membership.DuplicateGuard;
+import io.orthant.server.placement.membership.Membership;
 import io.orthant.server.replica.ReplicaHost;
 import io.orthant.server.runtime.Environment;
 import io.orthant.server.simulated.SimulatedProcess;

@@ -4,6 +4,8 @@ import static io.orthant.server.placement.PlacementCluster.TIMEOUT;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.orthant.server.placement.cluster.NodeInfo;
+import io.orthant.server.placement.cluster.Release;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 

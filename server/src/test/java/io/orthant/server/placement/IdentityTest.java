@@ -3,7 +3,7 @@ package io.orthant.server.placement;
 import static io.orthant.server.placement.PlacementCluster.TIMEOUT;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.orthant.server.replica.LocalReplica;
+import io.orthant.server.replica.range.LocalReplica;
 import io.orthant.server.simulated.SimulatedDisk;
 import java.util.Iterator;
 import java.util.List;

@@ -2,10 +2,10 @@ package io.orthant.server.placement;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.orthant.server.placement.PlacementMessages.DirectoryReply;
-import io.orthant.server.placement.PlacementMessages.JoinReply;
-import io.orthant.server.placement.PlacementMessages.NodeReport;
-import io.orthant.server.placement.PlacementMessages.ReportReply;
+import io.orthant.server.placement.cluster.PlacementMessages.DirectoryReply;
+import io.orthant.server.placement.cluster.PlacementMessages.JoinReply;
+import io.orthant.server.placement.cluster.PlacementMessages.NodeReport;
+import io.orthant.server.placement.cluster.PlacementMessages.ReportReply;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 

@@ -2,6 +2,7 @@ package io.orthant.server.placement;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.orthant.server.placement.cluster.NodeInfo;
 import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;

@@ -4,10 +4,13 @@ import static io.orthant.server.placement.PlacementCluster.TIMEOUT;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.orthant.server.placement.PlacementMessages.MoveDirective;
-import io.orthant.server.placement.PlacementMessages.ReportReply;
-import io.orthant.server.placement.PlacementMessages.SurveyReply;
-import io.orthant.server.replica.RangeDescriptor;
+import io.orthant.server.placement.cluster.NodeState;
+import io.orthant.server.placement.cluster.PlacementMessages.MoveDirective;
+import io.orthant.server.placement.cluster.PlacementMessages.ReportReply;
+import io.orthant.server.placement.cluster.PlacementMessages.SurveyReply;
+import io.orthant.server.placement.cluster.RangeInfo;
+import io.orthant.server.placement.cluster.StopSafety;
+import io.orthant.server.replica.range.RangeDescriptor;
 import io.orthant.server.simulated.SimulatedNetwork.Interceptor;
 import io.orthant.server.transport.Transport.Lane;
 import java.time.Duration;

@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.orthant.bitmap.IdInterval;
-import io.orthant.server.placement.PlacementMessages.SplitDirective;
-import io.orthant.server.replica.ReplicaMessages.LimitReport;
+import io.orthant.server.placement.cluster.PlacementMessages.SplitDirective;
+import io.orthant.server.replica.protocol.ReplicaMessages.LimitReport;
 import io.orthant.server.simulated.SimulatedNetwork.Interceptor;
 import io.orthant.server.transport.Transport;
 import java.time.Duration;

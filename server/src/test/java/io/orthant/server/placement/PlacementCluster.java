@@ -9,13 +9,19 @@ import io.orthant.bitmap.expression.ExpressionParser;
 import io.orthant.bitmap.ids.UpdateBatch;
 import io.orthant.raft.Member;
 import io.orthant.server.codec.RecordCodec;
-import io.orthant.server.replica.LocalReplica;
-import io.orthant.server.replica.Operation;
-import io.orthant.server.replica.Outcome;
-import io.orthant.server.replica.RangeDescriptor;
+import io.orthant.server.placement.cluster.ClusterAdmin;
+import io.orthant.server.placement.cluster.ClusterView;
+import io.orthant.server.placement.cluster.PlacementMessages;
+import io.orthant.server.placement.cluster.PlacementOptions;
+import io.orthant.server.placement.cluster.RangeInfo;
+import io.orthant.server.placement.cluster.Release;
 import io.orthant.server.replica.ReplicaHost;
-import io.orthant.server.replica.ReplicaMessages;
-import io.orthant.server.replica.Write;
+import io.orthant.server.replica.protocol.ReplicaMessages;
+import io.orthant.server.replica.range.LocalReplica;
+import io.orthant.server.replica.range.Operation;
+import io.orthant.server.replica.range.Outcome;
+import io.orthant.server.replica.range.RangeDescriptor;
+import io.orthant.server.replica.range.Write;
 import io.orthant.server.runtime.Environment;
 import io.orthant.server.simulated.SimulatedMachine;
 import io.orthant.server.simulated.SimulatedProcess;
@@ -33,17 +39,18 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Real placement and replica code on simulated machines, named n0, n1 and so on. Node n0 is the default seed. */
-final class PlacementCluster {
-    static final Duration TIMEOUT = Duration.ofSeconds(100);
+public final class PlacementCluster {
+    public static final Duration TIMEOUT = Duration.ofSeconds(100);
     static final long CHUNK = 1 << IdInterval.CHUNK_BITS;
 
     private static final RecordCodec CODEC =
             RecordCodec.createExtensible(Stream.concat(PlacementMessages.TYPES.stream(), ReplicaMessages.TYPES.stream())
                     .toList());
 
-    record TestNode(SimulatedMachine machine, SimulatedProcess process, ReplicaHost replicas, Placement placement) {}
+    public record TestNode(
+            SimulatedMachine machine, SimulatedProcess process, ReplicaHost replicas, Placement placement) {}
 
-    final Simulation simulation;
+    public final Simulation simulation;
     private final Map<String, TestNode> nodes = new LinkedHashMap<>();
     private final Map<String, List<String>> seedAddressesByNodeId = new LinkedHashMap<>();
     private final Map<String, Release> releasesByNodeId = new LinkedHashMap<>();
@@ -56,7 +63,7 @@ final class PlacementCluster {
         simulation.getNetwork().requireJoin();
     }
 
-    static PlacementCluster found(long seed, int nodeCount, int zoneCount) {
+    public static PlacementCluster found(long seed, int nodeCount, int zoneCount) {
         PlacementCluster cluster = new PlacementCluster(seed, zoneCount);
         cluster.addNodes(nodeCount);
         cluster.await(cluster.getAdmin("n0").initialize(nodeCount, TIMEOUT));
@@ -65,14 +72,14 @@ final class PlacementCluster {
         return cluster;
     }
 
-    void addNodes(int nodeCount) {
+    public void addNodes(int nodeCount) {
         for (int i = 0; i < nodeCount; i++) {
             startNode(simulation.addMachine("n" + nodes.size()));
         }
     }
 
     /** Takes effect at the node's next start. */
-    void setSeeds(String nodeId, String... seedNodeIds) {
+    public void setSeeds(String nodeId, String... seedNodeIds) {
         seedAddressesByNodeId.put(
                 nodeId,
                 Arrays.stream(seedNodeIds)
@@ -85,7 +92,7 @@ final class PlacementCluster {
         releasesByNodeId.put(nodeId, release);
     }
 
-    void restartNode(String nodeId) {
+    public void restartNode(String nodeId) {
         startNode(getNode(nodeId).machine);
     }
 
@@ -117,11 +124,11 @@ final class PlacementCluster {
         return zoneCount == 0 ? "" : "z" + Integer.parseInt(nodeId.substring(1)) % zoneCount;
     }
 
-    TestNode getNode(String nodeId) {
+    public TestNode getNode(String nodeId) {
         return Objects.requireNonNull(nodes.get(nodeId));
     }
 
-    void killNode(String nodeId) {
+    public void killNode(String nodeId) {
         getNode(nodeId).machine.killProcess();
     }
 
@@ -131,28 +138,28 @@ final class PlacementCluster {
                 .toList();
     }
 
-    ClusterAdmin getAdmin(String nodeId) {
+    public ClusterAdmin getAdmin(String nodeId) {
         return getNode(nodeId).placement.getAdmin();
     }
 
-    ClusterAdmin getAdmin() {
+    public ClusterAdmin getAdmin() {
         return getAdmin(getRunningNodeIds().getLast());
     }
 
-    ClusterView getView(String nodeId) {
+    public ClusterView getView(String nodeId) {
         return getNode(nodeId).placement.getView();
     }
 
-    <T> T await(CompletableFuture<T> future) {
+    public <T> T await(CompletableFuture<T> future) {
         return simulation.awaitResult(future);
     }
 
-    void runFor(int seconds) {
+    public void runFor(int seconds) {
         simulation.runFor(Duration.ofSeconds(seconds));
     }
 
     /** Checks {@code condition}, which may itself run the simulation, ten times per second. */
-    void waitUntil(BooleanSupplier condition) {
+    public void waitUntil(BooleanSupplier condition) {
         long deadlineNanos = simulation.getNanoTime() + TIMEOUT.toNanos();
         while (!condition.getAsBoolean()) {
             assertThat(simulation.getNanoTime())

@@ -4,6 +4,7 @@ import static io.orthant.server.placement.PlacementCluster.CHUNK;
 import static io.orthant.server.placement.PlacementCluster.TIMEOUT;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.orthant.server.placement.cluster.RangeInfo;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;

@@ -2,7 +2,8 @@ package io.orthant.server.placement;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.orthant.server.replica.ReplicaMessages.SnapshotOffer;
+import io.orthant.server.placement.cluster.ClusterView;
+import io.orthant.server.replica.protocol.ReplicaMessages.SnapshotOffer;
 import io.orthant.server.simulated.SimulatedNetwork.Interceptor;
 import java.time.Duration;
 import java.util.List;

@@ -2,6 +2,10 @@ package io.orthant.server.replica;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.orthant.server.replica.group.Replica;
+import io.orthant.server.replica.range.Outcome;
+import io.orthant.server.replica.range.RangeDescriptor;
+import io.orthant.server.replica.range.RangeImage;
 import io.orthant.server.simulated.SimulatedDisk;
 import java.time.Duration;
 import java.util.List;

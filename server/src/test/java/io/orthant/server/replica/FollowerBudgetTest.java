@@ -3,6 +3,10 @@ package io.orthant.server.replica;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.orthant.bitmap.IdInterval;
+import io.orthant.server.replica.limits.MemoryBudget;
+import io.orthant.server.replica.range.Operation;
+import io.orthant.server.replica.range.Outcome;
+import io.orthant.server.replica.range.Write;
 import java.time.Duration;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;

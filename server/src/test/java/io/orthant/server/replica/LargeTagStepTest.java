@@ -3,6 +3,8 @@ package io.orthant.server.replica;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.orthant.bitmap.expression.TagSet;
+import io.orthant.server.replica.range.Operation;
+import io.orthant.server.replica.range.Outcome;
 import io.orthant.server.replica.tags.TagOperation;
 import io.orthant.server.replica.tags.TagStep;
 import java.time.Duration;

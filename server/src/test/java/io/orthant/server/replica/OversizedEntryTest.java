@@ -2,6 +2,7 @@ package io.orthant.server.replica;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.orthant.server.replica.range.Outcome;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;

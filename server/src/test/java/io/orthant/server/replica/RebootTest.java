@@ -7,6 +7,7 @@ import io.orthant.bitmap.evaluation.Evaluator;
 import io.orthant.client.ErrorCode;
 import io.orthant.client.FailedRange;
 import io.orthant.client.OrthantException;
+import io.orthant.server.replica.store.SegmentFiles;
 import io.orthant.server.runtime.AnchorStore;
 import io.orthant.server.simulated.SimulatedDisk;
 import java.time.Duration;

@@ -2,9 +2,10 @@ package io.orthant.server.replica;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.orthant.server.replica.ReplicaMessages.ChunkRequest;
-import io.orthant.server.replica.ReplicaMessages.ChunkResponse;
-import io.orthant.server.replica.ReplicaMessages.RaftFrame;
+import io.orthant.server.replica.protocol.ReplicaMessages.ChunkRequest;
+import io.orthant.server.replica.protocol.ReplicaMessages.ChunkResponse;
+import io.orthant.server.replica.protocol.ReplicaMessages.RaftFrame;
+import io.orthant.server.replica.range.Outcome;
 import io.orthant.server.simulated.SimulatedNetwork;
 import java.time.Duration;
 import java.util.HashSet;

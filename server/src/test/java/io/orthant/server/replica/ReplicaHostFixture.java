@@ -10,8 +10,13 @@ import io.orthant.bitmap.expression.ExpressionParser;
 import io.orthant.bitmap.ids.IdSet;
 import io.orthant.bitmap.ids.UpdateBatch;
 import io.orthant.server.codec.RecordCodec;
-import io.orthant.server.replica.ReplicaMessages.Envelope;
-import io.orthant.server.replica.ReplicaMessages.RaftFrame;
+import io.orthant.server.replica.protocol.ReplicaMessages;
+import io.orthant.server.replica.protocol.ReplicaMessages.Envelope;
+import io.orthant.server.replica.protocol.ReplicaMessages.RaftFrame;
+import io.orthant.server.replica.range.LocalReplica;
+import io.orthant.server.replica.range.Operation;
+import io.orthant.server.replica.range.Outcome;
+import io.orthant.server.replica.range.Write;
 import io.orthant.server.runtime.AnchorStore;
 import io.orthant.server.simulated.SimulatedDisk;
 import io.orthant.server.simulated.SimulatedMachine;
@@ -31,17 +36,17 @@ import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.BeforeEach;
 
 /** Drives replicas directly, without coordinators or placement. Range 0 starts on n1, its leader, n2 and n3. */
-abstract class ReplicaHostFixture {
+public abstract class ReplicaHostFixture {
     static final RecordCodec CODEC = RecordCodec.createExtensible(ReplicaMessages.TYPES);
     static final Duration TIMEOUT = Duration.ofSeconds(90);
     static final long HEAP_BYTES = 512 << 10;
     static final int BATCH_HEADER_BYTES = 56;
-    static final long CHUNK_SIZE = 1 << IdInterval.CHUNK_BITS;
+    public static final long CHUNK_SIZE = 1 << IdInterval.CHUNK_BITS;
     static final Plan PLAN = Plan.compile(ExpressionParser.parse("a"));
 
-    final Simulation simulation = new Simulation(7, CODEC);
+    public final Simulation simulation = new Simulation(7, CODEC);
     final Map<String, SimulatedMachine> machines = new TreeMap<>();
-    final Map<String, ReplicaHost> hosts = new TreeMap<>();
+    public final Map<String, ReplicaHost> hosts = new TreeMap<>();
     final Map<String, SimulatedProcess> processes = new TreeMap<>();
     List<String> clusterNodeIds = List.of();
     long sequence;
@@ -107,7 +112,7 @@ abstract class ReplicaHostFixture {
         return content;
     }
 
-    void restartNode(String nodeId) {
+    public void restartNode(String nodeId) {
         stopNode(nodeId);
         startNode(nodeId);
     }
@@ -186,7 +191,7 @@ abstract class ReplicaHostFixture {
                 .isEqualTo(Outcome.DONE);
     }
 
-    void split(long chunkIndex) {
+    public void split(long chunkIndex) {
         assertThat(callLeader(0, (leader, callback) -> leader.proposeSplit(chunkIndex * CHUNK_SIZE, callback)))
                 .isEqualTo(Outcome.DONE);
     }
@@ -204,7 +209,7 @@ abstract class ReplicaHostFixture {
         addUsers(1, 10);
     }
 
-    static Write createWrite(IdInterval interval, long sequence, UpdateBatch.Kind kind, long... userIds) {
+    public static Write createWrite(IdInterval interval, long sequence, UpdateBatch.Kind kind, long... userIds) {
         byte[] batch = new UpdateBatch.Builder()
                 .append(kind, "a", IdSet.of(userIds))
                 .build()
@@ -212,7 +217,7 @@ abstract class ReplicaHostFixture {
         return new Write(interval, "producer", sequence, new Operation.Update(batch));
     }
 
-    Outcome propose(long rangeId, Write write) {
+    public Outcome propose(long rangeId, Write write) {
         return callLeader(
                 rangeId, (leader, callback) -> leader.proposeWrite(write, (outcome, _) -> callback.accept(outcome)));
     }
@@ -226,13 +231,13 @@ abstract class ReplicaHostFixture {
                         (outcome, _) -> callback.accept(outcome)));
     }
 
-    void addUsers(long rangeId, int userCount) {
+    public void addUsers(long rangeId, int userCount) {
         for (int offset = 0; offset < userCount; offset++) {
             assertThat(addUser(rangeId, rangeId * CHUNK_SIZE + offset)).isEqualTo(Outcome.DONE);
         }
     }
 
-    void awaitCount(long rangeId, long expectedCount, String... nodeIds) {
+    public void awaitCount(long rangeId, long expectedCount, String... nodeIds) {
         for (String nodeId : nodeIds) {
             simulation.waitUntil(
                     () -> {

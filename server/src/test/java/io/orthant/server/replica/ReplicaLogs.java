@@ -4,6 +4,9 @@ import io.orthant.bitmap.segment.SegmentFile;
 import io.orthant.raft.Configuration;
 import io.orthant.raft.Identity;
 import io.orthant.raft.RaftNode;
+import io.orthant.server.replica.group.Replica;
+import io.orthant.server.replica.range.LocalReplica;
+import io.orthant.server.replica.range.LocalReplicas;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 

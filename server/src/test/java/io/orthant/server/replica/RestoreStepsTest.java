@@ -3,6 +3,8 @@ package io.orthant.server.replica;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.orthant.server.coordinator.read.protocol.RestoreVersions;
+import io.orthant.server.replica.range.RestoreFence;
+import io.orthant.server.replica.range.RestoreStep;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;

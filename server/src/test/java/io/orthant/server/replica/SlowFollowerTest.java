@@ -2,6 +2,8 @@ package io.orthant.server.replica;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.orthant.server.replica.group.Replica;
+import io.orthant.server.replica.range.Outcome;
 import java.time.Duration;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;

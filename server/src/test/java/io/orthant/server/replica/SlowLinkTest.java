@@ -4,8 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.orthant.bitmap.IdInterval;
 import io.orthant.bitmap.ids.UpdateBatch;
-import io.orthant.server.replica.ReplicaMessages.ChunkResponse;
-import io.orthant.server.replica.ReplicaMessages.SnapshotOffer;
+import io.orthant.server.replica.group.Replica;
+import io.orthant.server.replica.protocol.ReplicaMessages.ChunkResponse;
+import io.orthant.server.replica.protocol.ReplicaMessages.SnapshotOffer;
+import io.orthant.server.replica.range.Outcome;
+import io.orthant.server.replica.range.Write;
 import io.orthant.server.simulated.SimulatedNetwork;
 import io.orthant.server.transport.Transport.Lane;
 import java.time.Duration;

@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.orthant.bitmap.IdInterval;
 import io.orthant.bitmap.ids.UpdateBatch;
-import io.orthant.server.replica.ReplicaMessages.ChunkRequest;
+import io.orthant.server.replica.group.Replica;
+import io.orthant.server.replica.protocol.ReplicaMessages.ChunkRequest;
+import io.orthant.server.replica.range.Outcome;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;

@@ -3,6 +3,7 @@ package io.orthant.server.replica;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.orthant.bitmap.ids.UpdateBatch;
+import io.orthant.server.replica.group.Replica;
 import io.orthant.server.simulated.SimulatedDisk;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;

@@ -7,7 +7,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.orthant.client.Export;
 import io.orthant.client.OrthantClient;
 import io.orthant.client.api.QueryOptions;
-import io.orthant.server.placement.Release;
+import io.orthant.server.placement.cluster.Release;
 import io.orthant.testkit.cluster.TestCluster;
 import io.orthant.testkit.cluster.Waits;
 import java.io.ByteArrayInputStream;

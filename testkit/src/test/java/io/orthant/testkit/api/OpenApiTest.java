@@ -14,7 +14,7 @@ import io.orthant.server.http.exchange.Endpoint;
 import io.orthant.server.http.parameter.Field;
 import io.orthant.server.node.NodeCore;
 import io.orthant.server.node.WireFormat;
-import io.orthant.server.placement.PlacementOptions;
+import io.orthant.server.placement.cluster.PlacementOptions;
 import io.orthant.server.runtime.Environment;
 import io.orthant.server.simulated.SimulatedProcess;
 import io.orthant.server.simulated.Simulation;

@@ -7,7 +7,7 @@ import io.orthant.cli.cluster.LocalCluster;
 import io.orthant.cli.cluster.Ports;
 import io.orthant.client.OrthantClient;
 import io.orthant.client.api.Json;
-import io.orthant.server.placement.Release;
+import io.orthant.server.placement.cluster.Release;
 import io.orthant.testkit.cluster.TestCluster;
 import io.orthant.testkit.cluster.Waits;
 import java.io.IOException;

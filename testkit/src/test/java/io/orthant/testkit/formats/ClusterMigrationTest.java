@@ -4,10 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.orthant.server.node.NodeCore;
 import io.orthant.server.node.WireFormat;
-import io.orthant.server.placement.PlacementOptions;
+import io.orthant.server.placement.cluster.PlacementOptions;
 import io.orthant.server.recovery.RecoveryOptions;
 import io.orthant.server.recovery.RecoveryPlan;
-import io.orthant.server.replica.RangePlan;
+import io.orthant.server.replica.recovery.RangePlan;
 import io.orthant.server.simulated.SimulatedDisk;
 import io.orthant.server.simulated.SimulatedMachine;
 import io.orthant.server.simulated.SimulatedProcess;

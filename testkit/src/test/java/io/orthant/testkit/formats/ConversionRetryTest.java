@@ -4,10 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.orthant.bitmap.expression.TagSet;
-import io.orthant.server.coordinator.write.WriteOptions;
+import io.orthant.server.coordinator.write.protocol.WriteOptions;
 import io.orthant.server.node.NodeCore;
 import io.orthant.server.node.WireFormat;
-import io.orthant.server.placement.PlacementOptions;
+import io.orthant.server.placement.cluster.PlacementOptions;
 import io.orthant.server.simulated.SimulatedMachine;
 import io.orthant.server.simulated.SimulatedProcess;
 import io.orthant.server.simulated.Simulation;

@@ -6,8 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.orthant.server.codec.RecordCodec;
-import io.orthant.server.replica.LocalReplicas;
-import io.orthant.server.replica.ReplicaMessages;
+import io.orthant.server.replica.protocol.ReplicaMessages;
+import io.orthant.server.replica.range.LocalReplicas;
 import io.orthant.server.simulated.SimulatedDisk;
 import io.orthant.server.simulated.SimulatedMachine;
 import io.orthant.server.simulated.Simulation;

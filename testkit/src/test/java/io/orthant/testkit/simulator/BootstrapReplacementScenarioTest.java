@@ -2,7 +2,7 @@ package io.orthant.testkit.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.orthant.server.replica.RangeDescriptor;
+import io.orthant.server.replica.range.RangeDescriptor;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;

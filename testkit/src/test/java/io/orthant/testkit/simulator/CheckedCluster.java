@@ -2,7 +2,7 @@ package io.orthant.testkit.simulator;
 
 import io.orthant.bitmap.IdInterval;
 import io.orthant.bitmap.ids.UpdateBatch.Kind;
-import io.orthant.server.coordinator.read.ReadOptions;
+import io.orthant.server.coordinator.read.context.ReadOptions;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;

@@ -2,8 +2,8 @@ package io.orthant.testkit.simulator;
 
 import io.orthant.bitmap.IdInterval;
 import io.orthant.bitmap.ids.IdSet;
-import io.orthant.server.coordinator.read.ReadOptions;
-import io.orthant.server.coordinator.write.WriteOptions;
+import io.orthant.server.coordinator.read.context.ReadOptions;
+import io.orthant.server.coordinator.write.protocol.WriteOptions;
 import java.time.Duration;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;

@@ -2,7 +2,7 @@ package io.orthant.testkit.simulator;
 
 import io.orthant.raft.Member;
 import io.orthant.server.node.NodeCore;
-import io.orthant.server.replica.RangeDescriptor;
+import io.orthant.server.replica.range.RangeDescriptor;
 import java.util.HashSet;
 import java.util.Set;
 

@@ -8,8 +8,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.orthant.bitmap.expression.TagSet;
 import io.orthant.server.coordinator.tags.TagReplacement;
-import io.orthant.server.replica.RangePlan;
-import io.orthant.server.replica.ReplicaMessages.SnapshotOffer;
+import io.orthant.server.replica.protocol.ReplicaMessages.SnapshotOffer;
+import io.orthant.server.replica.recovery.RangePlan;
 import io.orthant.server.simulated.SimulatedDisk;
 import io.orthant.server.simulated.SimulatedNetwork.Interceptor;
 import io.orthant.server.simulated.Simulation;

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.orthant.server.node.NodeCore;
-import io.orthant.server.placement.NodeInfo;
+import io.orthant.server.placement.cluster.NodeInfo;
 import io.orthant.server.simulated.Simulation;
 import java.time.Duration;
 import org.junit.jupiter.api.BeforeEach;

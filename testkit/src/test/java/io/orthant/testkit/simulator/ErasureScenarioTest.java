@@ -3,9 +3,9 @@ package io.orthant.testkit.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.orthant.bitmap.expression.TagSet;
-import io.orthant.server.coordinator.write.WriteOptions;
+import io.orthant.server.coordinator.write.protocol.WriteOptions;
 import io.orthant.server.node.NodeCore;
-import io.orthant.server.replica.LocalReplica;
+import io.orthant.server.replica.range.LocalReplica;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;

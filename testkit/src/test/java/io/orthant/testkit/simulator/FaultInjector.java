@@ -1,10 +1,10 @@
 package io.orthant.testkit.simulator;
 
 import io.orthant.raft.RaftMessage.Append;
-import io.orthant.server.replica.LocalReplica;
-import io.orthant.server.replica.ReplicaMessages.ChunkResponse;
-import io.orthant.server.replica.ReplicaMessages.Envelope;
-import io.orthant.server.replica.ReplicaMessages.RaftFrame;
+import io.orthant.server.replica.protocol.ReplicaMessages.ChunkResponse;
+import io.orthant.server.replica.protocol.ReplicaMessages.Envelope;
+import io.orthant.server.replica.protocol.ReplicaMessages.RaftFrame;
+import io.orthant.server.replica.range.LocalReplica;
 import io.orthant.server.simulated.SimulatedDisk;
 import io.orthant.server.simulated.SimulatedNetwork;
 import io.orthant.server.simulated.SimulatedProcess;

@@ -8,12 +8,12 @@ import io.orthant.bitmap.ids.IdSet;
 import io.orthant.bitmap.ids.UpdateBatch;
 import io.orthant.client.ErrorCode;
 import io.orthant.client.OrthantException;
-import io.orthant.server.coordinator.read.ReadOptions;
+import io.orthant.server.coordinator.read.context.ReadOptions;
 import io.orthant.server.coordinator.tags.TagCoordinator;
 import io.orthant.server.coordinator.tags.TagReplacement;
 import io.orthant.server.coordinator.write.WriteCoordinator;
-import io.orthant.server.coordinator.write.WriteOptions;
-import io.orthant.server.replica.ImportLanes;
+import io.orthant.server.coordinator.write.protocol.WriteOptions;
+import io.orthant.server.replica.range.ImportLanes;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 

@@ -4,9 +4,9 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.orthant.bitmap.IdInterval;
 import io.orthant.bitmap.ids.UpdateBatch;
-import io.orthant.server.coordinator.read.ReadOptions;
-import io.orthant.server.coordinator.write.WriteOptions;
-import io.orthant.server.placement.PlacementOptions;
+import io.orthant.server.coordinator.read.context.ReadOptions;
+import io.orthant.server.coordinator.write.protocol.WriteOptions;
+import io.orthant.server.placement.cluster.PlacementOptions;
 import io.orthant.server.simulated.CostModel;
 import io.orthant.server.simulated.Simulation;
 import io.orthant.server.trace.Trace;

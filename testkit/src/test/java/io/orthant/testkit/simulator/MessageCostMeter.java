@@ -2,8 +2,8 @@ package io.orthant.testkit.simulator;
 
 import io.orthant.server.coordinator.read.protocol.Message;
 import io.orthant.server.coordinator.read.protocol.Request;
-import io.orthant.server.coordinator.write.WriteMessages.LeaderProbe;
-import io.orthant.server.coordinator.write.WriteMessages.WriteFrame;
+import io.orthant.server.coordinator.write.protocol.WriteMessages.LeaderProbe;
+import io.orthant.server.coordinator.write.protocol.WriteMessages.WriteFrame;
 import io.orthant.server.simulated.CostModel;
 import io.orthant.server.simulated.SimulatedNetwork;
 import io.orthant.server.simulated.Simulation;

@@ -1,12 +1,12 @@
 package io.orthant.testkit.simulator;
 
-import io.orthant.cli.kafka.RangeOffsets;
-import io.orthant.cli.kafka.StreamSender;
 import io.orthant.client.api.StreamChange;
 import io.orthant.client.api.StreamPosition;
 import io.orthant.client.api.StreamSegment;
 import io.orthant.client.api.Update;
-import io.orthant.server.ingest.IdScheme;
+import io.orthant.kafka.RangeOffsets;
+import io.orthant.kafka.StreamSender;
+import io.orthant.server.ingest.batch.IdScheme;
 import io.orthant.server.replica.streams.PositionMap;
 import java.util.ArrayList;
 import java.util.List;

@@ -4,7 +4,7 @@ import io.orthant.bitmap.IdInterval;
 import io.orthant.client.ErrorCode;
 import io.orthant.client.FailedRange;
 import io.orthant.client.OrthantException;
-import io.orthant.server.coordinator.write.WriteOptions;
+import io.orthant.server.coordinator.write.protocol.WriteOptions;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;

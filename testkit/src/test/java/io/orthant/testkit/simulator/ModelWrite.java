@@ -5,7 +5,7 @@ import io.orthant.bitmap.expression.TagSet;
 import io.orthant.bitmap.ids.IdSet;
 import io.orthant.bitmap.ids.UpdateBatch;
 import io.orthant.bitmap.ids.UpdateBatch.Kind;
-import io.orthant.server.coordinator.write.WriteOptions;
+import io.orthant.server.coordinator.write.protocol.WriteOptions;
 import io.orthant.server.node.NodeCore;
 import java.util.ArrayList;
 import java.util.Arrays;

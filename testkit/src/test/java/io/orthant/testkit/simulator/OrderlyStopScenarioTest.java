@@ -4,9 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.orthant.bitmap.IdInterval;
 import io.orthant.raft.Member;
-import io.orthant.server.placement.PlacementMessages.MoveDirective;
+import io.orthant.server.placement.cluster.PlacementMessages.MoveDirective;
 import io.orthant.server.replica.ReplicaLogs;
-import io.orthant.server.replica.ReplicaMessages.SnapshotOffer;
+import io.orthant.server.replica.protocol.ReplicaMessages.SnapshotOffer;
 import io.orthant.server.simulated.SimulatedNetwork.Interceptor;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;

@@ -6,7 +6,7 @@ import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
 import io.micrometer.core.instrument.config.MeterFilter;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.orthant.client.ErrorCode;
-import io.orthant.server.replica.RangeDescriptor;
+import io.orthant.server.replica.range.RangeDescriptor;
 import io.orthant.server.simulated.Simulation;
 import java.time.Duration;
 import java.util.ArrayList;

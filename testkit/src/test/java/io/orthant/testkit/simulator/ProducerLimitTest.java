@@ -8,7 +8,7 @@ import io.orthant.bitmap.ids.UpdateBatch;
 import io.orthant.client.ErrorCode;
 import io.orthant.client.FailedRange;
 import io.orthant.client.OrthantException;
-import io.orthant.server.coordinator.write.WriteOptions;
+import io.orthant.server.coordinator.write.protocol.WriteOptions;
 import io.orthant.server.node.NodeCore;
 import java.time.Duration;
 import java.util.List;

@@ -3,7 +3,7 @@ package io.orthant.testkit.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.orthant.server.replica.ReplicaMessages.RaftFrame;
+import io.orthant.server.replica.protocol.ReplicaMessages.RaftFrame;
 import io.orthant.server.simulated.Simulation;
 import java.time.Duration;
 import java.util.List;

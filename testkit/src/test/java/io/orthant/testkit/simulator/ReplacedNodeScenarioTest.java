@@ -3,9 +3,9 @@ package io.orthant.testkit.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.orthant.bitmap.IdInterval;
-import io.orthant.server.replica.LocalReplica;
-import io.orthant.server.replica.ReplicaMessages.RaftFrame;
-import io.orthant.server.replica.ReplicaMessages.ReplicaMissing;
+import io.orthant.server.replica.protocol.ReplicaMessages.RaftFrame;
+import io.orthant.server.replica.protocol.ReplicaMessages.ReplicaMissing;
+import io.orthant.server.replica.range.LocalReplica;
 import io.orthant.server.runtime.AnchorStore;
 import io.orthant.server.simulated.SimulatedDisk;
 import io.orthant.server.simulated.SimulatedMachine;

@@ -2,10 +2,10 @@ package io.orthant.testkit.simulator;
 
 import io.orthant.bitmap.IdInterval;
 import io.orthant.server.node.NodeCore;
-import io.orthant.server.replica.Attestation;
-import io.orthant.server.replica.LocalReplica;
-import io.orthant.server.replica.RangeDescriptor;
-import io.orthant.server.replica.ReadView;
+import io.orthant.server.replica.range.Attestation;
+import io.orthant.server.replica.range.LocalReplica;
+import io.orthant.server.replica.range.RangeDescriptor;
+import io.orthant.server.replica.range.ReadView;
 import io.orthant.server.replica.tags.TagOperationRegistry;
 import io.orthant.server.replica.tags.TagVersions;
 import java.util.HashMap;

@@ -9,7 +9,7 @@ import io.orthant.server.backup.AbandonResult;
 import io.orthant.server.backup.RestoreProtocol;
 import io.orthant.server.coordinator.read.protocol.Message;
 import io.orthant.server.coordinator.read.protocol.Request;
-import io.orthant.server.replica.RangeDescriptor;
+import io.orthant.server.replica.range.RangeDescriptor;
 import io.orthant.server.simulated.SimulatedNetwork;
 import java.time.Duration;
 import java.util.Arrays;

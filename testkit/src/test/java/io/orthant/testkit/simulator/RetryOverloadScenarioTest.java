@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.orthant.bitmap.ids.IdSet;
 import io.orthant.bitmap.ids.UpdateBatch;
-import io.orthant.server.coordinator.write.WriteOptions;
+import io.orthant.server.coordinator.write.protocol.WriteOptions;
 import io.orthant.server.simulated.Simulation;
 import java.time.Duration;
 import java.util.SplittableRandom;

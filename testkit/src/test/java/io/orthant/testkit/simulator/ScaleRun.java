@@ -2,12 +2,12 @@ package io.orthant.testkit.simulator;
 
 import io.orthant.bitmap.IdInterval;
 import io.orthant.bitmap.ids.UpdateBatch;
-import io.orthant.server.coordinator.read.ReadOptions;
-import io.orthant.server.coordinator.write.WriteOptions;
+import io.orthant.server.coordinator.read.context.ReadOptions;
+import io.orthant.server.coordinator.write.protocol.WriteOptions;
 import io.orthant.server.node.NodeCore;
-import io.orthant.server.placement.ClusterAdmin;
-import io.orthant.server.placement.PlacementOptions;
-import io.orthant.server.replica.RangeDescriptor;
+import io.orthant.server.placement.cluster.ClusterAdmin;
+import io.orthant.server.placement.cluster.PlacementOptions;
+import io.orthant.server.replica.range.RangeDescriptor;
 import io.orthant.server.simulated.Simulation;
 import java.io.PrintStream;
 import java.time.Duration;

@@ -1,6 +1,6 @@
 package io.orthant.testkit.simulator;
 
-import io.orthant.server.placement.PlacementOptions;
+import io.orthant.server.placement.cluster.PlacementOptions;
 import io.orthant.server.simulated.CostModel;
 import io.orthant.server.simulated.SimulatedDisk;
 import io.orthant.server.simulated.Simulation;

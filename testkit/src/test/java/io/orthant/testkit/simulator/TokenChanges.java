@@ -3,7 +3,7 @@ package io.orthant.testkit.simulator;
 import io.orthant.bitmap.IdInterval;
 import io.orthant.client.ErrorCode;
 import io.orthant.client.OrthantException;
-import io.orthant.server.coordinator.read.ReadOptions;
+import io.orthant.server.coordinator.read.context.ReadOptions;
 import io.orthant.server.node.NodeCore;
 import io.orthant.server.security.Role;
 import java.time.Duration;

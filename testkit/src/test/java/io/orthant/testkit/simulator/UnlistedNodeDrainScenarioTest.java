@@ -4,11 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.orthant.server.node.NodeCore;
-import io.orthant.server.placement.NodeInfo;
-import io.orthant.server.placement.PlacementMessages.DirectoryDelta;
-import io.orthant.server.placement.PlacementMessages.DirectoryReply;
-import io.orthant.server.placement.PlacementMessages.ReportReply;
-import io.orthant.server.replica.RangeDescriptor;
+import io.orthant.server.placement.cluster.NodeInfo;
+import io.orthant.server.placement.cluster.PlacementMessages.DirectoryDelta;
+import io.orthant.server.placement.cluster.PlacementMessages.DirectoryReply;
+import io.orthant.server.placement.cluster.PlacementMessages.ReportReply;
+import io.orthant.server.replica.range.RangeDescriptor;
 import io.orthant.server.simulated.SimulatedNetwork.Interceptor;
 import io.orthant.server.simulated.Simulation;
 import java.time.Duration;

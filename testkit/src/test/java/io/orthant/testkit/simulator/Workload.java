@@ -1,7 +1,7 @@
 package io.orthant.testkit.simulator;
 
 import io.orthant.raft.Member;
-import io.orthant.server.replica.RangeDescriptor;
+import io.orthant.server.replica.range.RangeDescriptor;
 import io.orthant.server.simulated.Simulation;
 import java.time.Duration;
 import java.util.ArrayList;

@@ -3,12 +3,12 @@ package io.orthant.testkit.writes;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.orthant.cli.kafka.StreamSender;
 import io.orthant.client.ErrorCode;
 import io.orthant.client.OrthantException;
 import io.orthant.client.api.StreamChange;
 import io.orthant.client.api.StreamPosition;
 import io.orthant.client.api.Update;
+import io.orthant.kafka.StreamSender;
 import io.orthant.testkit.cluster.Waits;
 import java.nio.file.Files;
 import java.nio.file.Path;

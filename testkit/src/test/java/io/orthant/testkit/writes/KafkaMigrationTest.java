@@ -4,12 +4,12 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.orthant.cli.kafka.GroupSeeker.Target;
-import io.orthant.cli.kafka.StreamSender;
 import io.orthant.client.api.ClusterResponse;
 import io.orthant.client.api.StreamChange;
 import io.orthant.client.api.StreamPosition;
 import io.orthant.client.api.Update;
+import io.orthant.kafka.GroupSeeker.Target;
+import io.orthant.kafka.StreamSender;
 import java.util.List;
 import java.util.Map;
 import org.apache.kafka.clients.admin.NewTopic;

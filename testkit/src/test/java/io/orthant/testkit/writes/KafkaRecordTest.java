@@ -5,14 +5,14 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.orthant.cli.cluster.LocalCluster;
 import io.orthant.cli.cluster.LocalClusterOptions;
-import io.orthant.cli.kafka.GroupSeeker.Target;
-import io.orthant.cli.kafka.StreamSender;
 import io.orthant.client.ErrorCode;
 import io.orthant.client.OrthantClient;
 import io.orthant.client.OrthantException;
 import io.orthant.client.api.IdType;
 import io.orthant.client.api.QueryOptions;
 import io.orthant.client.api.Update;
+import io.orthant.kafka.GroupSeeker.Target;
+import io.orthant.kafka.StreamSender;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;

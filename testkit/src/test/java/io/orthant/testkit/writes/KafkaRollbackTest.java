@@ -5,14 +5,14 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.orthant.cli.cluster.LocalCluster;
 import io.orthant.cli.cluster.LocalClusterOptions;
-import io.orthant.cli.kafka.GroupSeeker.Target;
-import io.orthant.cli.kafka.StreamSender;
 import io.orthant.client.OrthantClient;
 import io.orthant.client.api.QueryOptions;
 import io.orthant.client.api.StreamChange;
 import io.orthant.client.api.StreamPosition;
 import io.orthant.client.api.StreamSegment;
 import io.orthant.client.api.Update;
+import io.orthant.kafka.GroupSeeker.Target;
+import io.orthant.kafka.StreamSender;
 import io.orthant.server.backup.BackupSummary;
 import io.orthant.testkit.cluster.Waits;
 import java.nio.file.Files;

@@ -3,12 +3,12 @@ package io.orthant.testkit.writes;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.orthant.cli.kafka.GroupSeeker.Target;
-import io.orthant.cli.kafka.StreamSender;
 import io.orthant.client.api.StreamChange;
 import io.orthant.client.api.StreamPosition;
 import io.orthant.client.api.StreamSegment;
 import io.orthant.client.api.Update;
+import io.orthant.kafka.GroupSeeker.Target;
+import io.orthant.kafka.StreamSender;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;

@@ -4,7 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.orthant.cli.kafka.GroupSeeker.Target;
+import io.orthant.kafka.GroupSeeker.Target;
 import io.orthant.testkit.cluster.Waits;
 import java.io.IOException;
 import java.nio.file.Files;

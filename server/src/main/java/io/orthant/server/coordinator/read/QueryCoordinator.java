@@ -14,8 +14,22 @@ import io.orthant.client.api.StringUsersResponse;
 import io.orthant.client.api.TagSelection;
 import io.orthant.client.api.TagsResponse;
 import io.orthant.client.api.UsersResponse;
-import io.orthant.server.coordinator.read.export.RoaringEncoder;
-import io.orthant.server.coordinator.read.export.TextEncoder;
+import io.orthant.server.coordinator.read.admission.ClientQueues;
+import io.orthant.server.coordinator.read.admission.JobAdmission;
+import io.orthant.server.coordinator.read.breakdown.IdleTimes;
+import io.orthant.server.coordinator.read.breakdown.TagReport;
+import io.orthant.server.coordinator.read.context.CheckedJob;
+import io.orthant.server.coordinator.read.context.ReadContext;
+import io.orthant.server.coordinator.read.context.ReadOptions;
+import io.orthant.server.coordinator.read.context.RestoreCheck;
+import io.orthant.server.coordinator.read.encoding.RoaringEncoder;
+import io.orthant.server.coordinator.read.encoding.TextEncoder;
+import io.orthant.server.coordinator.read.export.Export;
+import io.orthant.server.coordinator.read.export.ExportPlan;
+import io.orthant.server.coordinator.read.export.ExportStream;
+import io.orthant.server.coordinator.read.export.PinnedAudience;
+import io.orthant.server.coordinator.read.export.PinnedRange;
+import io.orthant.server.coordinator.read.export.UserPage;
 import io.orthant.server.coordinator.read.fanout.Dispatcher;
 import io.orthant.server.coordinator.read.fanout.FanOut;
 import io.orthant.server.coordinator.read.protocol.Job;
@@ -32,9 +46,9 @@ import io.orthant.server.coordinator.read.service.ReplacedVersions;
 import io.orthant.server.coordinator.read.service.SaveCost;
 import io.orthant.server.coordinator.read.service.SelectService;
 import io.orthant.server.coordinator.read.service.TagCountService;
-import io.orthant.server.placement.ClusterView;
-import io.orthant.server.replica.LocalReplicas;
-import io.orthant.server.replica.RestoreFence;
+import io.orthant.server.placement.cluster.ClusterView;
+import io.orthant.server.replica.range.LocalReplicas;
+import io.orthant.server.replica.range.RestoreFence;
 import io.orthant.server.replica.streams.StreamTable;
 import io.orthant.server.runtime.Environment;
 import io.orthant.server.runtime.EventLoop;
@@ -149,7 +163,7 @@ public final class QueryCoordinator {
     }
 
     public CompletableFuture<CountsResponse> countAll(List<String> expressions, ReadOptions options) {
-        checkBounds("the number of expressions", expressions.size(), 0, MAX_COUNTS_EXPRESSION_COUNT);
+        ReadOptions.checkBounds("the number of expressions", expressions.size(), 0, MAX_COUNTS_EXPRESSION_COUNT);
         CheckedJob job = CheckedJob.parse(Job.Kind.COUNT, expressions);
         return submitJob(
                 job,
@@ -160,7 +174,7 @@ public final class QueryCoordinator {
 
     public CompletableFuture<OverlapResponse> computeOverlap(List<String> expressions, ReadOptions options) {
         int size = expressions.size();
-        checkBounds("the number of expressions", size, 0, MAX_OVERLAP_EXPRESSION_COUNT);
+        ReadOptions.checkBounds("the number of expressions", size, 0, MAX_OVERLAP_EXPRESSION_COUNT);
         return submitJob(CheckedJob.parse(Job.Kind.OVERLAP, expressions), options, answer -> {
             long[][] matrix = new long[size][];
             Arrays.setAll(matrix, row -> Arrays.copyOfRange(answer.result().values(), row * size, (row + 1) * size));
@@ -204,7 +218,7 @@ public final class QueryCoordinator {
             ReadOptions options,
             IntConsumer sizeListener,
             UserPage.ResponseFactory<T> factory) {
-        checkBounds("limit", limit, 1, MAX_PAGE_SIZE);
+        ReadOptions.checkBounds("limit", limit, 1, MAX_PAGE_SIZE);
         CheckedJob job = CheckedJob.parse(Job.Kind.COUNT, List.of(expression));
         return submitResult(
                 limit > MAX_SMALL_PAGE_SIZE,
@@ -326,16 +340,6 @@ public final class QueryCoordinator {
     /** Like {@link #takePinnedVersion}, for the stream positions of a version of {@link #pinRanges}. */
     public @Nullable StreamTable takePinnedStreams(PinnedRange range) {
         return pins.takeStreams(range.pinId(), new PinnedVersion(range.interval(), range.appliedIndex()));
-    }
-
-    static void checkBounds(String name, int value, int minimum, int maximum) {
-        if (value < minimum) {
-            throw new OrthantException(
-                    ErrorCode.INVALID_REQUEST, name + " is " + value + "; it must be at least " + minimum);
-        }
-        if (value > maximum) {
-            throw new OrthantException(ErrorCode.LIMIT_EXCEEDED, name + " is " + value + "; the limit is " + maximum);
-        }
     }
 
     private <T> CompletableFuture<T> submitJob(

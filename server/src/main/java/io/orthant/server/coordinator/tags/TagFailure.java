@@ -3,7 +3,7 @@ package io.orthant.server.coordinator.tags;
 import io.orthant.client.ErrorCode;
 import io.orthant.client.FailedRange;
 import io.orthant.client.OrthantException;
-import io.orthant.server.coordinator.write.WriteResult;
+import io.orthant.server.coordinator.write.protocol.WriteResult;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 

@@ -1,7 +1,7 @@
 package io.orthant.server.coordinator.tags;
 
 import io.orthant.server.coordinator.write.WriteCoordinator;
-import io.orthant.server.coordinator.write.WriteOptions;
+import io.orthant.server.coordinator.write.protocol.WriteOptions;
 import io.orthant.server.replica.tags.Decision;
 import io.orthant.server.replica.tags.TagStep;
 import java.time.Duration;

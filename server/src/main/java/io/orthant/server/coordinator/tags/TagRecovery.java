@@ -1,8 +1,8 @@
 package io.orthant.server.coordinator.tags;
 
-import io.orthant.server.replica.LocalReplica;
-import io.orthant.server.replica.LocalReplicas;
-import io.orthant.server.replica.RangeDescriptor;
+import io.orthant.server.replica.range.LocalReplica;
+import io.orthant.server.replica.range.LocalReplicas;
+import io.orthant.server.replica.range.RangeDescriptor;
 import io.orthant.server.replica.tags.TagOperationRegistry.OpenOperation;
 import io.orthant.server.runtime.EventLoop;
 import java.util.HashMap;

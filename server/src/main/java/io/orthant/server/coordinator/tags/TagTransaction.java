@@ -4,7 +4,7 @@ import io.orthant.bitmap.ids.UpdateBatch;
 import io.orthant.client.ErrorCode;
 import io.orthant.client.OrthantException;
 import io.orthant.server.coordinator.write.WriteCoordinator;
-import io.orthant.server.coordinator.write.WriteOptions;
+import io.orthant.server.coordinator.write.protocol.WriteOptions;
 import io.orthant.server.replica.tags.Admission;
 import io.orthant.server.replica.tags.Decision;
 import io.orthant.server.replica.tags.TagOperation;

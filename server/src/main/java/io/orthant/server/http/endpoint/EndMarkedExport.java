@@ -1,7 +1,7 @@
 package io.orthant.server.http.endpoint;
 
 import io.orthant.client.api.ExportEndMarker;
-import io.orthant.server.coordinator.read.ExportStream;
+import io.orthant.server.coordinator.read.export.ExportStream;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;

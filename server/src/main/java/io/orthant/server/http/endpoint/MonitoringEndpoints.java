@@ -7,7 +7,7 @@ import io.orthant.client.OrthantException;
 import io.orthant.server.http.exchange.Endpoint;
 import io.orthant.server.http.exchange.Endpoint.Execution;
 import io.orthant.server.http.exchange.Response;
-import io.orthant.server.placement.ClusterView;
+import io.orthant.server.placement.cluster.ClusterView;
 import io.orthant.server.security.Role;
 import java.nio.charset.StandardCharsets;
 import java.util.List;

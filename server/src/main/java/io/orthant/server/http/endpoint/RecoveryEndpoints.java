@@ -4,12 +4,12 @@ import io.orthant.client.api.RecoveryResponse;
 import io.orthant.raft.Member;
 import io.orthant.server.http.exchange.Endpoint;
 import io.orthant.server.http.parameter.Fields;
-import io.orthant.server.placement.NodeInfo;
+import io.orthant.server.placement.cluster.NodeInfo;
 import io.orthant.server.recovery.RecoveryCoordinator;
 import io.orthant.server.recovery.RecoveryOptions;
 import io.orthant.server.recovery.RecoveryPlan;
-import io.orthant.server.replica.RangeDescriptor;
-import io.orthant.server.replica.RangePlan;
+import io.orthant.server.replica.range.RangeDescriptor;
+import io.orthant.server.replica.recovery.RangePlan;
 import java.util.List;
 import java.util.Set;
 

@@ -6,7 +6,7 @@ import io.orthant.server.http.exchange.Endpoint;
 import io.orthant.server.http.exchange.Endpoint.Execution;
 import io.orthant.server.http.exchange.Endpoint.Input;
 import io.orthant.server.http.parameter.Fields;
-import io.orthant.server.placement.ClusterAdmin;
+import io.orthant.server.placement.cluster.ClusterAdmin;
 import io.orthant.server.security.Role;
 import java.util.List;
 

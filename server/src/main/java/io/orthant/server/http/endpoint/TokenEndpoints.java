@@ -2,14 +2,14 @@ package io.orthant.server.http.endpoint;
 
 import io.orthant.client.api.CreatedToken;
 import io.orthant.client.api.RevocationResponse;
-import io.orthant.server.coordinator.write.TagScope;
+import io.orthant.server.coordinator.write.protocol.TagScope;
 import io.orthant.server.http.exchange.Endpoint;
 import io.orthant.server.http.exchange.Endpoint.Execution;
 import io.orthant.server.http.exchange.Endpoint.Input;
 import io.orthant.server.http.parameter.Fields;
 import io.orthant.server.http.parameter.Parameters;
-import io.orthant.server.placement.ClusterAdmin;
-import io.orthant.server.placement.CommandOptions;
+import io.orthant.server.placement.cluster.ClusterAdmin;
+import io.orthant.server.placement.cluster.CommandOptions;
 import io.orthant.server.security.Role;
 import io.orthant.server.security.TokenRegistry;
 import java.util.List;

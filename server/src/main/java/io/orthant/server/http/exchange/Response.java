@@ -2,7 +2,7 @@ package io.orthant.server.http.exchange;
 
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.orthant.client.ErrorCode;
-import io.orthant.server.coordinator.read.ExportStream;
+import io.orthant.server.coordinator.read.export.ExportStream;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 

@@ -4,7 +4,7 @@ import io.orthant.bitmap.ids.IdSet;
 import io.orthant.client.api.ExportFormat;
 import io.orthant.client.api.IdType;
 import io.orthant.client.api.ImportFormat;
-import io.orthant.server.ingest.IdScheme;
+import io.orthant.server.ingest.batch.IdScheme;
 import io.orthant.server.security.Role;
 import java.util.List;
 import java.util.function.Supplier;

@@ -7,7 +7,7 @@ import io.orthant.bitmap.ids.StringId;
 import io.orthant.bitmap.ids.UpdateBatch;
 import io.orthant.client.ErrorCode;
 import io.orthant.client.OrthantException;
-import io.orthant.server.ingest.IdScheme;
+import io.orthant.server.ingest.batch.IdScheme;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;

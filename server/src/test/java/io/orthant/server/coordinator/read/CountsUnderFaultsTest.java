@@ -5,9 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.orthant.bitmap.IdInterval;
 import io.orthant.server.coordinator.read.ReadCluster.TestNode;
+import io.orthant.server.coordinator.read.context.ReadOptions;
 import io.orthant.server.coordinator.read.fanout.FanOut;
-import io.orthant.server.placement.ClusterAdmin;
-import io.orthant.server.placement.RangeInfo;
+import io.orthant.server.placement.cluster.ClusterAdmin;
+import io.orthant.server.placement.cluster.RangeInfo;
 import io.orthant.server.simulated.*;
 import java.time.Duration;
 import java.util.ArrayList;

@@ -6,7 +6,7 @@ import com.sun.management.ThreadMXBean;
 import io.orthant.bitmap.expression.TagSet;
 import io.orthant.server.coordinator.read.fanout.FanOut;
 import io.orthant.server.coordinator.tags.TagCoordinator;
-import io.orthant.server.coordinator.write.WriteOptions;
+import io.orthant.server.coordinator.write.protocol.WriteOptions;
 import io.orthant.server.runtime.EventLoop;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.orthant.bitmap.IdInterval;
 import io.orthant.server.codec.RecordCodec;
+import io.orthant.server.coordinator.read.admission.ClientQueues;
 import io.orthant.server.runtime.EventLoop;
 import io.orthant.server.simulated.Simulation;
 import java.time.Duration;

@@ -3,6 +3,8 @@ package io.orthant.server.coordinator.read;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.orthant.bitmap.IdInterval;
+import io.orthant.server.coordinator.read.context.ReadOptions;
+import io.orthant.server.coordinator.read.export.ExportPlan;
 import io.orthant.server.coordinator.read.fanout.FanOut;
 import io.orthant.server.coordinator.read.protocol.Message;
 import io.orthant.server.coordinator.read.protocol.Request;

@@ -8,6 +8,7 @@ import io.orthant.client.ErrorCode;
 import io.orthant.client.api.BreakdownResponse;
 import io.orthant.client.api.TagSelection;
 import io.orthant.client.api.UsersResponse;
+import io.orthant.server.coordinator.read.context.ReadOptions;
 import io.orthant.server.coordinator.read.fanout.FanOut;
 import java.time.Duration;
 import java.util.List;

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.orthant.bitmap.IdInterval;
 import io.orthant.client.api.OverlapResponse;
+import io.orthant.server.coordinator.read.context.ReadOptions;
 import io.orthant.server.coordinator.read.fanout.FanOut;
 import java.time.Duration;
 import java.util.Collections;

@@ -7,7 +7,7 @@ import io.orthant.bitmap.expression.TagSet;
 import io.orthant.client.ErrorCode;
 import io.orthant.server.coordinator.read.fanout.FanOut;
 import io.orthant.server.coordinator.tags.TagReplacement;
-import io.orthant.server.coordinator.write.WriteOptions;
+import io.orthant.server.coordinator.write.protocol.WriteOptions;
 import io.orthant.server.replica.tags.TagOperationRegistry;
 import io.orthant.server.simulated.Simulation;
 import java.lang.management.ManagementFactory;

@@ -4,6 +4,7 @@ import static io.orthant.server.coordinator.read.ReadCluster.EVERYWHERE;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.orthant.server.coordinator.read.export.PinnedRange;
 import io.orthant.server.coordinator.read.fanout.FanOut;
 import io.orthant.server.coordinator.read.protocol.Message;
 import io.orthant.server.simulated.SimulatedNetwork.Interceptor;

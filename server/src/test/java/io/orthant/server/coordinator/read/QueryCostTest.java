@@ -2,6 +2,7 @@ package io.orthant.server.coordinator.read;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.orthant.server.coordinator.read.context.CheckedJob;
 import io.orthant.server.coordinator.read.protocol.Job;
 import java.util.Collections;
 import java.util.List;

@@ -6,6 +6,7 @@ import io.orthant.bitmap.IdInterval;
 import io.orthant.client.ErrorCode;
 import io.orthant.client.api.OverlapResponse;
 import io.orthant.server.coordinator.read.ReadCluster.TestNode;
+import io.orthant.server.coordinator.read.context.ReadOptions;
 import io.orthant.server.coordinator.read.fanout.FanOut;
 import io.orthant.server.coordinator.read.protocol.Job;
 import io.orthant.server.coordinator.read.protocol.Message;

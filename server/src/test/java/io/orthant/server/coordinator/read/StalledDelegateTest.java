@@ -6,7 +6,7 @@ import io.orthant.client.ErrorCode;
 import io.orthant.client.OrthantException;
 import io.orthant.server.coordinator.read.fanout.FanOut;
 import io.orthant.server.coordinator.read.protocol.Message;
-import io.orthant.server.placement.RangeInfo;
+import io.orthant.server.placement.cluster.RangeInfo;
 import io.orthant.server.simulated.Simulation;
 import java.time.Duration;
 import java.util.ArrayList;

@@ -8,7 +8,7 @@ import io.orthant.bitmap.ids.UpdateBatch;
 import io.orthant.client.ErrorCode;
 import io.orthant.server.coordinator.read.fanout.FanOut;
 import io.orthant.server.coordinator.tags.TagReplacement;
-import io.orthant.server.coordinator.write.WriteOptions;
+import io.orthant.server.coordinator.write.protocol.WriteOptions;
 import io.orthant.server.replica.tags.Admission;
 import io.orthant.server.replica.tags.TagOperation;
 import io.orthant.server.replica.tags.TagStep;

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.orthant.server.coordinator.read.fanout.FanOut;
 import io.orthant.server.coordinator.read.protocol.Message;
 import io.orthant.server.coordinator.read.protocol.Request;
-import io.orthant.server.coordinator.write.WriteMessages;
+import io.orthant.server.coordinator.write.protocol.WriteMessages;
 import io.orthant.server.simulated.*;
 import io.orthant.server.simulated.Simulation;
 import java.time.Duration;

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.orthant.client.ErrorCode;
 import io.orthant.client.FailedRange;
 import io.orthant.client.OrthantException;
-import io.orthant.server.coordinator.write.WriteResult;
+import io.orthant.server.coordinator.write.protocol.WriteResult;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 

@@ -4,6 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.orthant.bitmap.ids.IdSet;
 import io.orthant.bitmap.ids.UpdateBatch;
+import io.orthant.server.coordinator.write.dispatch.RelaySelector;
+import io.orthant.server.coordinator.write.protocol.WriteMessages;
+import io.orthant.server.coordinator.write.protocol.WriteOptions;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;

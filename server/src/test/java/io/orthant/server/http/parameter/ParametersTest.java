@@ -9,7 +9,7 @@ import io.orthant.bitmap.ids.IdSet;
 import io.orthant.bitmap.ids.UpdateBatch;
 import io.orthant.client.ErrorCode;
 import io.orthant.client.OrthantException;
-import io.orthant.server.ingest.IdScheme;
+import io.orthant.server.ingest.batch.IdScheme;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;

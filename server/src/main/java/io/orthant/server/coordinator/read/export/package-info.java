@@ -1,2 +1,2 @@
-/** The encoders of exports: state machines that turn blocks of IDs into bytes in bounded memory, with no I/O. */
+/** Lists the users of an expression, as a stream or in pages. */
 package io.orthant.server.coordinator.read.export;

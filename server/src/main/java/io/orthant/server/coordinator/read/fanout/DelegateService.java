@@ -7,7 +7,7 @@ import io.orthant.server.coordinator.read.protocol.Response;
 import io.orthant.server.coordinator.read.quorum.Batch;
 import io.orthant.server.coordinator.read.quorum.Query;
 import io.orthant.server.coordinator.read.rpc.RpcServer;
-import io.orthant.server.placement.ClusterView;
+import io.orthant.server.placement.cluster.ClusterView;
 import io.orthant.server.runtime.Environment;
 import io.orthant.server.runtime.EventLoop;
 import io.orthant.server.trace.Stage;

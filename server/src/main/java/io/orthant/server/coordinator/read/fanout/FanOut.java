@@ -1,7 +1,7 @@
 package io.orthant.server.coordinator.read.fanout;
 
 import io.orthant.bitmap.IdInterval;
-import io.orthant.server.placement.ClusterView;
+import io.orthant.server.placement.cluster.ClusterView;
 import io.orthant.server.placement.policy.NodeCells;
 
 /**

@@ -1,7 +1,7 @@
 package io.orthant.server.coordinator.read.protocol;
 
 import io.orthant.bitmap.IdInterval;
-import io.orthant.server.replica.RangeDescriptor;
+import io.orthant.server.replica.range.RangeDescriptor;
 import java.util.Arrays;
 import java.util.List;
 

@@ -1,7 +1,7 @@
 package io.orthant.server.coordinator.read.protocol;
 
 import io.orthant.server.codec.OptionalField;
-import io.orthant.server.replica.RestoreFence;
+import io.orthant.server.replica.range.RestoreFence;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

@@ -1,7 +1,7 @@
 package io.orthant.server.coordinator.read.protocol;
 
-import io.orthant.server.placement.Route;
-import io.orthant.server.replica.Attestation;
+import io.orthant.server.placement.cluster.Route;
+import io.orthant.server.replica.range.Attestation;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

@@ -1,6 +1,6 @@
 package io.orthant.server.coordinator.read.protocol;
 
-import io.orthant.server.replica.RestoreFence;
+import io.orthant.server.replica.range.RestoreFence;
 import java.util.Map;
 
 /**

@@ -1,8 +1,8 @@
 package io.orthant.server.coordinator.read.quorum;
 
 import io.orthant.raft.Member;
-import io.orthant.server.replica.Attestation;
-import io.orthant.server.replica.RangeDescriptor;
+import io.orthant.server.replica.range.Attestation;
+import io.orthant.server.replica.range.RangeDescriptor;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;

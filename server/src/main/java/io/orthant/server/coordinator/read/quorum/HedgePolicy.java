@@ -9,7 +9,7 @@ import io.orthant.server.coordinator.read.protocol.Request;
 import io.orthant.server.coordinator.read.protocol.Response;
 import io.orthant.server.coordinator.read.rpc.FailureDetector;
 import io.orthant.server.coordinator.read.rpc.RpcClient;
-import io.orthant.server.coordinator.read.rpc.Ticker;
+import io.orthant.server.rpc.Ticker;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;

@@ -3,7 +3,7 @@ package io.orthant.server.coordinator.read.quorum;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.orthant.raft.Member;
-import io.orthant.server.placement.Route;
+import io.orthant.server.placement.cluster.Route;
 import io.orthant.server.runtime.EventLoop;
 import java.util.Arrays;
 import java.util.Comparator;

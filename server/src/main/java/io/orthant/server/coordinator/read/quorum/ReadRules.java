@@ -2,8 +2,8 @@ package io.orthant.server.coordinator.read.quorum;
 
 import io.orthant.raft.Configuration;
 import io.orthant.server.coordinator.read.protocol.Evaluation;
-import io.orthant.server.replica.Attestation;
-import io.orthant.server.replica.RangeDescriptor;
+import io.orthant.server.replica.range.Attestation;
+import io.orthant.server.replica.range.RangeDescriptor;
 
 /**
  * Decides whether an evaluated version includes every write that was acknowledged before its attestations were taken

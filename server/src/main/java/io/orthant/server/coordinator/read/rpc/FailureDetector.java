@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.micrometer.core.instrument.Counter;
 import io.orthant.server.coordinator.read.protocol.Message;
+import io.orthant.server.rpc.Ticker;
 import io.orthant.server.runtime.Environment;
 import io.orthant.server.runtime.EventLoop;
 import io.orthant.server.transport.Transport;

@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import io.orthant.server.coordinator.read.protocol.Message;
 import io.orthant.server.coordinator.read.protocol.Request;
 import io.orthant.server.coordinator.read.protocol.Response;
+import io.orthant.server.rpc.Ticker;
 import io.orthant.server.runtime.Environment;
 import io.orthant.server.runtime.EventLoop;
 import io.orthant.server.trace.RoundTrip;

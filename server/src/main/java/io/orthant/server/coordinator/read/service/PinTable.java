@@ -5,7 +5,7 @@ import io.orthant.bitmap.storage.HeapFootprint;
 import io.orthant.bitmap.storage.RangeVersion;
 import io.orthant.server.coordinator.read.protocol.Message;
 import io.orthant.server.coordinator.read.protocol.PinnedVersion;
-import io.orthant.server.replica.LocalReplicas;
+import io.orthant.server.replica.range.LocalReplicas;
 import io.orthant.server.replica.streams.StreamTable;
 import io.orthant.server.runtime.Environment;
 import io.orthant.server.runtime.EventLoop;

@@ -6,7 +6,7 @@ import io.orthant.bitmap.evaluation.Plan;
 import io.orthant.bitmap.evaluation.Selection;
 import io.orthant.bitmap.ids.IdSet;
 import io.orthant.bitmap.storage.RangeVersion;
-import io.orthant.server.coordinator.read.export.TextEncoder;
+import io.orthant.server.coordinator.read.encoding.TextEncoder;
 import io.orthant.server.coordinator.read.protocol.Request;
 import io.orthant.server.coordinator.read.protocol.Response;
 import io.orthant.server.coordinator.read.rpc.RpcServer;

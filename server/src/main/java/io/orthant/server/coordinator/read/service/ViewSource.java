@@ -1,8 +1,8 @@
 package io.orthant.server.coordinator.read.service;
 
-import io.orthant.server.replica.LocalReplica;
-import io.orthant.server.replica.ReadView;
-import io.orthant.server.replica.ViewLease;
+import io.orthant.server.replica.range.LocalReplica;
+import io.orthant.server.replica.range.ReadView;
+import io.orthant.server.replica.range.ViewLease;
 import org.jspecify.annotations.Nullable;
 
 /** Gives a worker the version that it evaluates. */

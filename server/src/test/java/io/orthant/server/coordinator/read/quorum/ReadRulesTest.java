@@ -7,9 +7,9 @@ import io.orthant.raft.Configuration;
 import io.orthant.raft.Identity;
 import io.orthant.raft.Member;
 import io.orthant.server.coordinator.read.protocol.Evaluation;
-import io.orthant.server.replica.Attestation;
-import io.orthant.server.replica.RangeDescriptor;
 import io.orthant.server.replica.TestMembers;
+import io.orthant.server.replica.range.Attestation;
+import io.orthant.server.replica.range.RangeDescriptor;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 

@@ -15,7 +15,7 @@ import io.orthant.bitmap.storage.RangeStore;
 import io.orthant.bitmap.storage.RangeVersion;
 import io.orthant.server.coordinator.read.protocol.Evaluation;
 import io.orthant.server.coordinator.read.protocol.Job;
-import io.orthant.server.replica.ReadView;
+import io.orthant.server.replica.range.ReadView;
 import io.orthant.server.replica.streams.StreamTable;
 import io.orthant.server.replica.tags.TagOperationRegistry;
 import io.orthant.server.replica.tags.TagVersions;

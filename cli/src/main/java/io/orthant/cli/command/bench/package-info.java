@@ -1,0 +1,2 @@
+/** The commands that run benchmarks. */
+package io.orthant.cli.command.bench;

@@ -1,2 +1,0 @@
-/** One class per subcommand, and the options and output formats that they share. */
-package io.orthant.cli.command;

@@ -1,0 +1,2 @@
+/** The commands that read. */
+package io.orthant.cli.command.query;

@@ -1,0 +1,44 @@
+package io.orthant.cli.command.support;
+
+import java.io.BufferedWriter;
+import java.io.Console;
+import java.io.FileDescriptor;
+import java.io.FileOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.io.OutputStreamWriter;
+import java.io.Writer;
+import java.nio.charset.StandardCharsets;
+import java.util.Locale;
+
+/** Standard output for results. Unlike {@code System.out}, it reports a full disk or a closed pipe. */
+public final class Terminal {
+    private Terminal() {}
+
+    @SuppressWarnings("SystemConsoleNull")
+    public // JDK 25 returns null again if a stream is redirected.
+    static boolean isInteractive() {
+        Console console = System.console();
+        return console != null && console.isTerminal();
+    }
+
+    public static OutputStream openOutput() {
+        return new FileOutputStream(FileDescriptor.out);
+    }
+
+    public static Writer openWriter() {
+        return new BufferedWriter(new OutputStreamWriter(openOutput(), StandardCharsets.UTF_8));
+    }
+
+    /** Prints only digits unless a person reads them. */
+    public static void printCount(long count) throws IOException {
+        openWriter()
+                .append(isInteractive() ? formatNumber(count) : Long.toString(count))
+                .append('\n')
+                .flush();
+    }
+
+    public static String formatNumber(long value) {
+        return String.format(Locale.ROOT, "%,d", value);
+    }
+}

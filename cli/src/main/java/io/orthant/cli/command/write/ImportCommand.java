@@ -1,0 +1,180 @@
+package io.orthant.cli.command.write;
+
+import io.orthant.bitmap.expression.TagNames;
+import io.orthant.cli.command.support.ConnectionOptions;
+import io.orthant.cli.command.support.Terminal;
+import io.orthant.cli.importing.BulkImport;
+import io.orthant.cli.importing.source.ImportSettings;
+import io.orthant.client.OrthantClient;
+import io.orthant.client.api.ImportFormat;
+import io.orthant.client.api.TableColumns;
+import io.orthant.client.api.UserMatches;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Locale;
+import java.util.concurrent.Callable;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+        name = "import",
+        description = {
+            "Load CSV and Parquet files, ID lists and Roaring bitmaps, also in gzip or zstd. Safe to repeat.",
+            "A table has the columns user_id, tag and optionally op, unless you name others. A bitmap or a zip entry goes into the tag"
+                    + " named like its file, unless you pass --tag."
+        })
+public final class ImportCommand implements Callable<Integer> {
+    @Parameters(
+            arity = "1..*",
+            paramLabel = "FILE",
+            description = "Files, directories, zip archives, or - for standard input.")
+    private List<Path> paths = List.of();
+
+    @Option(names = "--tag", paramLabel = "TAG", description = "Add all IDs to this tag.")
+    private @Nullable String tag;
+
+    @Option(
+            names = "--tag-prefix",
+            paramLabel = "PREFIX",
+            description = "Name each file's tag with this prefix and the file name.")
+    private String tagPrefix = "";
+
+    @Option(names = "--id-column", paramLabel = "COLUMN", description = "The column of user IDs. Default: user_id.")
+    private @Nullable String idColumn;
+
+    @Option(
+            names = "--tag-columns",
+            paramLabel = "A,B",
+            description = "Make a tag column:value from each value of these columns.")
+    private @Nullable String tagColumns;
+
+    @Option(
+            names = "--format",
+            paramLabel = "FORMAT",
+            description = "csv, ids, roaring32, roaring64 or bundle. Default: detected.")
+    private @Nullable ImportFormat format;
+
+    @Option(
+            names = "--replace",
+            description = "Replace the members of the tag, or of all tags of --tag-columns, instead of adding to them.")
+    private boolean replaces;
+
+    @Option(
+            names = "--allow-shrink",
+            description = "Let --replace leave a tag or a tag column with less than half of its members.")
+    private boolean allowsShrink;
+
+    @Option(names = "--allow-empty", description = "Like --allow-shrink, and also accept an input without users.")
+    private boolean allowsEmpty;
+
+    @Option(
+            names = "--allow-mixed-ids",
+            description = "Accept a few string IDs that lack the shape of all others, such as a name among UUIDs.")
+    private boolean allowsMixedIds;
+
+    @Option(
+            names = "--in-order",
+            description =
+                    "Load each argument after the previous one. Required if one removes a pair that another adds.")
+    private boolean isInOrder;
+
+    @Option(names = "--parallelism", paramLabel = "N", description = "Requests in flight. Default: ${DEFAULT-VALUE}.")
+    private int parallelism = 8;
+
+    @Mixin
+    private ConnectionOptions connection = new ConnectionOptions();
+
+    @Override
+    public Integer call() throws IOException, InterruptedException {
+        ImportSettings settings = new ImportSettings(
+                format,
+                tag,
+                tagPrefix,
+                TableColumns.parse(idColumn, tagColumns).withMixedIds(allowsMixedIds),
+                replaces,
+                allowsEmpty,
+                allowsShrink,
+                parallelism);
+        boolean isInteractive = Terminal.isInteractive();
+        String lineStart = isInteractive ? "\r\u001B[K" : "";
+        if (isInOrder) {
+            System.err.println("Loading in this order: "
+                    + String.join(", ", paths.stream().map(Path::toString).toList()));
+        }
+        long startNanos = System.nanoTime();
+        try (OrthantClient client = connection.connect()) {
+            BulkImport bulkImport = new BulkImport(
+                    client, settings, warning -> System.err.println(lineStart + "orthant: warning: " + warning));
+            try (ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor()) {
+                long intervalMillis = isInteractive ? 200 : 5_000;
+                timer.scheduleAtFixedRate(
+                        () -> System.err.print(
+                                lineStart + describe(bulkImport.getProgress()) + (isInteractive ? "" : "\n")),
+                        intervalMillis,
+                        intervalMillis,
+                        TimeUnit.MILLISECONDS);
+                bulkImport.importPaths(paths, isInOrder);
+            } catch (RuntimeException e) {
+                if (bulkImport.getProgress().finishedSourceCount() > 0
+                        || bulkImport.getProgress().pairCount() > 0) {
+                    System.err.println(lineStart + "Stopped at " + describe(bulkImport.getProgress())
+                            + ". Repeating the import is safe.");
+                }
+                throw e;
+            } finally {
+                System.err.print(lineStart);
+                printIgnoredColumns(bulkImport.listIgnoredColumns());
+                printNames("No user was removed from these tags, which do not exist", bulkImport.listUnknownTags());
+            }
+            BulkImport.Progress result = bulkImport.getProgress();
+            System.out.printf(
+                    Locale.ROOT,
+                    "Imported %,d pairs from %,d %s in %.1f s%n",
+                    result.pairCount(),
+                    result.sourceCount(),
+                    result.sourceCount() == 1 ? "file" : "files",
+                    (System.nanoTime() - startNanos) / 1e9);
+            UserMatches matches = bulkImport.findMatches();
+            if (matches != null) {
+                System.out.printf(
+                        Locale.ROOT,
+                        "Match rate %.1f%%: added %,d pairs of known users, and skipped %,d of unknown users, which this token cannot add%n",
+                        Math.floor(1000 * matches.getMatchRate()) / 10,
+                        matches.matchedCount(),
+                        matches.unknownCount());
+            }
+        }
+        return 0;
+    }
+
+    static void printIgnoredColumns(List<String> names) {
+        printNames("Ignored columns", names);
+    }
+
+    private static void printNames(String label, List<String> names) {
+        if (!names.isEmpty()) {
+            System.err.println(label + ": "
+                    + String.join(", ", names.stream().map(TagNames::describe).toList()));
+        }
+    }
+
+    private static String describe(BulkImport.Progress progress) {
+        String total =
+                progress.totalBytes() == 0 ? "" : String.format(Locale.ROOT, " of %,.1f", progress.totalBytes() / 1e6);
+        return String.format(
+                Locale.ROOT,
+                "%,.1f%s MB read, %,d of %,d files and %,d pairs durable",
+                progress.readBytes() / 1e6,
+                total,
+                progress.finishedSourceCount(),
+                progress.sourceCount(),
+                progress.pairCount());
+    }
+}

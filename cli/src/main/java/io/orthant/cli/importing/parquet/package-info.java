@@ -1,0 +1,2 @@
+/** Converts Parquet files to CSV streams. */
+package io.orthant.cli.importing.parquet;

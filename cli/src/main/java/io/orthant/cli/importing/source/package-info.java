@@ -1,0 +1,2 @@
+/** Finds and opens the input files of an import. */
+package io.orthant.cli.importing.source;

@@ -1,0 +1,40 @@
+package io.orthant.kafka;
+
+import java.net.URLDecoder;
+import java.nio.charset.StandardCharsets;
+import java.util.HashMap;
+import java.util.Map;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.jspecify.annotations.Nullable;
+
+/** The fields in the metadata of a committed offset. An offset that an operator has set has none. */
+record CommitMetadata(Map<String, String> values) {
+    static final String TOPIC_KEY = "topic";
+    static final String KAFKA_CLUSTER_KEY = "kafka-cluster";
+
+    static CommitMetadata of(@Nullable OffsetAndMetadata commit) {
+        Map<String, String> values = new HashMap<>();
+        for (String field : (commit == null ? "" : commit.metadata()).split(" ", -1)) {
+            String[] parts = field.split("=", 2);
+            if (parts.length == 2) {
+                values.put(parts[0], parts[1]);
+            }
+        }
+        return new CommitMetadata(values);
+    }
+
+    static String formatText(String topicId, String kafkaClusterId) {
+        return TOPIC_KEY + "=" + topicId + " " + KAFKA_CLUSTER_KEY + "=" + kafkaClusterId;
+    }
+
+    @Nullable
+    String findValue(String key) {
+        String value = values.get(key);
+        return value == null ? null : URLDecoder.decode(value, StandardCharsets.UTF_8);
+    }
+
+    /** Returns whether the field exists and has another value. */
+    boolean differsFrom(String key, String expectedValue) {
+        return values.containsKey(key) && !expectedValue.equals(findValue(key));
+    }
+}

@@ -1,0 +1,225 @@
+package io.orthant.kafka;
+
+import io.orthant.bitmap.IdInterval;
+import io.orthant.client.OrthantException;
+import io.orthant.client.api.StreamChange;
+import io.orthant.client.api.StreamPosition;
+import io.orthant.server.replica.streams.PositionMap;
+import java.io.IOException;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.function.Function;
+import java.util.regex.Pattern;
+import org.apache.kafka.clients.admin.ListOffsetsResult.ListOffsetsResultInfo;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.GroupIdNotFoundException;
+
+/** {@code orthant ingest seek}: sets or deletes the positions of a stopped group in all ranges. */
+public final class GroupSeeker {
+    /** What follows the group in the name of a stream or a cursor. It excludes other groups whose names continue with a slash. */
+    private static final Pattern PARTITION_NAME = Pattern.compile("[^/]+/[0-9]+(" + KafkaGroup.PRODUCER_SUFFIX + ")?");
+
+    /** Where a partition continues. */
+    public sealed interface Target {
+        record Earliest() implements Target {}
+
+        /** The first record with at least this timestamp, or else the end. */
+        record Time(Instant instant) implements Target {}
+
+        record Offset(long offset) implements Target {}
+
+        /** The group's commit in Kafka. */
+        record GroupOffset() implements Target {}
+    }
+
+    private final GroupSettings settings;
+    private final StreamSender sender;
+
+    public GroupSeeker(GroupSettings settings, StreamSender sender) {
+        this.settings = settings;
+        this.sender = sender;
+    }
+
+    /**
+     * Returns the new offset of each partition.
+     *
+     * @param partitionIndexes empty for all partitions of the topics
+     */
+    public Map<TopicPartition, Long> seekGroup(List<Integer> partitionIndexes, Target target) throws IOException {
+        return runOnStoppedGroup(group -> {
+            Map<TopicPartition, Long> offsets = new LinkedHashMap<>();
+            for (TopicPartition partition : listPartitions(group, partitionIndexes)) {
+                offsets.put(partition, findOffset(group, partition, target));
+            }
+            Map<String, PositionMap> streams = readStreams(group);
+            List<StreamChange> seeks = new ArrayList<>();
+            offsets.forEach((partition, offset) -> {
+                String stream = group.getStream(partition);
+                long epoch = streams.getOrDefault(stream, PositionMap.ABSENT).getMaxEpoch() + 1;
+                seeks.add(StreamChange.ofSeek(stream, createPosition(group, partition, offset, epoch)));
+            });
+            awaitResult(sender.changeStreams(seeks));
+            return offsets;
+        });
+    }
+
+    /**
+     * Raises the offsets that lie before the first record that Kafka still has, and returns the start of each such partition. The other
+     * ranges keep their offsets, so no record applies again.
+     */
+    public Map<TopicPartition, Long> skipDeletedRecords(List<Integer> partitionIndexes) throws IOException {
+        return runOnStoppedGroup(group -> {
+            Map<String, PositionMap> streams = readStreams(group);
+            Map<TopicPartition, Long> offsets = new LinkedHashMap<>();
+            List<StreamChange> advances = new ArrayList<>();
+            for (TopicPartition partition : listPartitions(group, partitionIndexes)) {
+                String stream = group.getStream(partition);
+                PositionMap positions = streams.get(stream);
+                long startOffset = group.verifier.fetchStartOffset(partition);
+                if (positions != null && positions.getMinOffset() < startOffset) {
+                    StreamPosition start = createPosition(group, partition, startOffset, positions.getMaxEpoch());
+                    advances.add(positions.createAdvance(stream, IdInterval.ALL, start));
+                    offsets.put(partition, startOffset);
+                }
+            }
+            awaitResult(sender.changeStreams(advances));
+            return offsets;
+        });
+    }
+
+    private static StreamPosition createPosition(KafkaGroup group, TopicPartition partition, long offset, long epoch) {
+        return group.verifier
+                .createPosition(partition, offset, group.topics.getPartitionCount(partition.topic()))
+                .toStreamPosition(epoch);
+    }
+
+    /** Deletes the positions in the topics, or without a topic all of the group. Returns the number of partitions. */
+    public long deleteGroup() throws IOException {
+        return runOnStoppedGroup(group -> {
+            List<StreamChange> seeks = new ArrayList<>();
+            List<StreamChange> deletions = new ArrayList<>();
+            readStreams(group).forEach((stream, positions) -> {
+                // After an interrupted deletion in the first epoch, a consumer would replay into the ranges without the
+                // stream.
+                StreamPosition last = positions.listPositions().stream()
+                        .filter(position -> position.epoch() == positions.getMaxEpoch())
+                        .findFirst()
+                        .orElseThrow();
+                seeks.add(StreamChange.ofSeek(
+                        stream, new StreamPosition(last.epoch() + 1, last.offset(), last.metadata())));
+                deletions.add(StreamChange.ofDelete(stream, last.epoch() + 1));
+            });
+            awaitResult(sender.changeStreams(seeks));
+            awaitResult(sender.changeStreams(deletions));
+            return deletions.stream()
+                    .map(deletion -> deletion.stream().replace(KafkaGroup.PRODUCER_SUFFIX, ""))
+                    .distinct()
+                    .count();
+        });
+    }
+
+    private <T> T runOnStoppedGroup(Function<KafkaGroup, T> action) throws IOException {
+        try (KafkaGroup group = new KafkaGroup(settings, true)) {
+            if (hasMembers(group)) {
+                throw new IllegalArgumentException("group " + group.groupId + " has running consumers; stop them"
+                        + " first. A killed one stays a member for its session.timeout.ms, 45 s by default");
+            }
+            return action.apply(group);
+        } catch (KafkaException e) {
+            throw KafkaGroup.translateFailure(e);
+        }
+    }
+
+    private static boolean hasMembers(KafkaGroup group) {
+        try {
+            return !group.describeGroup().members().isEmpty();
+        } catch (KafkaException e) {
+            if (e.getCause() instanceof GroupIdNotFoundException) {
+                return false;
+            }
+            throw e;
+        }
+    }
+
+    private Map<String, PositionMap> readStreams(KafkaGroup group) {
+        Map<String, PositionMap> streams = awaitResult(sender.readStreams(
+                settings.topics().isEmpty()
+                        ? List.of(group.getStreamPrefix())
+                        : settings.topics().stream().map(group::getStreamPrefix).toList()));
+        streams.keySet()
+                .removeIf(stream -> !PARTITION_NAME
+                        .matcher(stream.substring(group.getStreamPrefix().length()))
+                        .matches());
+        return streams;
+    }
+
+    private List<TopicPartition> listPartitions(KafkaGroup group, List<Integer> partitionIndexes) {
+        List<TopicPartition> partitions = new ArrayList<>();
+        for (String topic : settings.topics()) {
+            int partitionCount = group.topics.getPartitionCount(topic);
+            for (int index : partitionIndexes) {
+                if (index < 0 || index >= partitionCount) {
+                    throw new IllegalArgumentException("--partition is " + index + ", but topic " + topic
+                            + " has the partitions 0 to " + (partitionCount - 1));
+                }
+            }
+            TopicBinding.listPartitions(topic, partitionCount).stream()
+                    .filter(partition -> partitionIndexes.isEmpty() || partitionIndexes.contains(partition.partition()))
+                    .forEach(partitions::add);
+        }
+        return partitions;
+    }
+
+    private static long findOffset(KafkaGroup group, TopicPartition partition, Target target) {
+        long startOffset = group.verifier.fetchStartOffset(partition);
+        long endOffset = group.verifier.fetchEndOffset(partition);
+        long offset = switch (target) {
+            case Target.Earliest() -> startOffset;
+            case Target.Offset(long requested) -> requested;
+            case Target.Time(Instant instant) -> {
+                ListOffsetsResultInfo first = group.search
+                        .findFirstRecords(
+                                Map.of(partition, startOffset),
+                                Map.of(partition, endOffset),
+                                Math.max(0, instant.toEpochMilli()))
+                        .get(partition);
+                long firstOffset = first == null ? endOffset : Math.min(first.offset(), endOffset);
+                if (firstOffset <= startOffset && startOffset > 0) {
+                    throw new IllegalArgumentException("Kafka has deleted the records of " + partition
+                            + " before offset " + startOffset + ", which may include some after " + instant
+                            + "; to start there anyway, use --to-earliest for this --partition");
+                }
+                yield firstOffset;
+            }
+            case Target.GroupOffset() -> {
+                OffsetAndMetadata commit =
+                        group.fetchCommits(List.of(partition)).get(partition);
+                if (commit == null) {
+                    throw new IllegalArgumentException("group " + group.groupId + " has no offset in " + partition
+                            + "; name the partitions that have one with --partition");
+                }
+                yield commit.offset();
+            }
+        };
+        if (offset < startOffset || offset > endOffset) {
+            throw new IllegalArgumentException("offset " + offset + " is outside " + partition
+                    + ", which starts at offset " + startOffset + " and ends at " + endOffset);
+        }
+        return offset;
+    }
+
+    private static <T> T awaitResult(CompletableFuture<T> future) {
+        try {
+            return future.join();
+        } catch (CompletionException e) {
+            throw OrthantException.from(e);
+        }
+    }
+}

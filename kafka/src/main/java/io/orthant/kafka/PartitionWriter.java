@@ -1,0 +1,345 @@
+package io.orthant.kafka;
+
+import io.orthant.client.ErrorCode;
+import io.orthant.client.OrthantException;
+import io.orthant.client.api.StreamChange;
+import io.orthant.client.api.StreamSegment;
+import io.orthant.client.api.Update;
+import io.orthant.server.ingest.batch.IdScheme;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.common.TopicPartition;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Sends the records of one partition in order, with one request in flight. Never blocks.
+ *
+ * <p>A record waits in the backlog until a later description of its topic has shown the same topic ID. It then joins the batch, whose
+ * users are looked up if the token may add only known ones. The batch is sent until {@link RangeOffsets} shows that every range has its
+ * part, and its end is then the acknowledged position. Ranges without a part learn that position from {@link OffsetPublisher}; once all
+ * have it, it is the stored position.
+ */
+final class PartitionWriter {
+    /** Reached only when catching up. */
+    private static final int MAX_REQUEST_PAIRS = 20_000;
+
+    /** @param unknownUsers null if the token may add users */
+    record Services(
+            StreamSender sender,
+            TopicBinding topics,
+            RecordValidator validator,
+            IdScheme idScheme,
+            @Nullable UnknownUsers unknownUsers) {}
+
+    /**
+     * @param position the one after the record
+     * @param update null for skipped offsets, and for a record that went to the dead-letter file
+     * @param record kept only if the cluster may still show that it is invalid
+     * @param topicCheckNumber see {@link TopicBinding#requestCheck}
+     */
+    private record Entry(
+            PartitionPosition position,
+            @Nullable Update update,
+            @Nullable ConsumerRecord<byte[], byte[]> record,
+            long topicCheckNumber) {
+        int getWeight() {
+            return update == null ? 1 : Math.max(1, update.getUserCount());
+        }
+    }
+
+    private record Request(StreamChange advance, RetriedCall<List<StreamSegment>> call) {}
+
+    private final TopicPartition partition;
+    private final Services services;
+    private final RangeOffsets offsets;
+    private final PartitionPosition highestStartPosition;
+    private final Deque<Entry> backlog = new ArrayDeque<>();
+    private final List<Entry> batch = new ArrayList<>();
+    private long backlogWeight;
+
+    /** The pairs in the first request of the batch. */
+    private long batchPairCount;
+
+    private @Nullable RetriedCall<Set<String>> userLookup;
+    private @Nullable Request request;
+    private PartitionPosition readPosition;
+    private PartitionPosition acknowledgedPosition;
+    private PartitionPosition storedPosition;
+    private int partitionCount;
+    private int orderedPartitionCount;
+    private @Nullable RuntimeException refusal;
+
+    PartitionWriter(TopicPartition partition, String stream, StartResolver.Start start, Services services) {
+        this.partition = partition;
+        this.services = services;
+        offsets = new RangeOffsets(stream, start.positions(), services.idScheme());
+        highestStartPosition = start.highest();
+        readPosition = start.lowest();
+        acknowledgedPosition = readPosition;
+        storedPosition = readPosition;
+        partitionCount = readPosition.partitionCount();
+        orderedPartitionCount = readPosition.orderedPartitionCount();
+    }
+
+    void addRecord(ConsumerRecord<byte[], byte[]> record, @Nullable Update update) {
+        boolean keepsRecord =
+                update != null && (update.getUserCount() > MAX_REQUEST_PAIRS || services.unknownUsers() != null);
+        addEntry(
+                readPosition.advanceTo(
+                        record.offset() + 1, record.leaderEpoch().orElse(null), RecordFingerprint.of(record)),
+                update,
+                keepsRecord ? record : null);
+    }
+
+    /**
+     * Passes transaction markers and aborted records, whose expiry would otherwise look like a loss of updates. The position after
+     * an empty fetch has no leader epoch, so it must not replace the known one.
+     */
+    void skipTo(OffsetAndMetadata position) {
+        if (position.offset() > readPosition.offset()) {
+            addEntry(
+                    readPosition.advanceTo(
+                            position.offset(), position.leaderEpoch().orElse(null), null),
+                    null,
+                    null);
+        }
+    }
+
+    private void addEntry(
+            PartitionPosition position, @Nullable Update update, @Nullable ConsumerRecord<byte[], byte[]> record) {
+        Entry entry = new Entry(position, update, record, services.topics().requestCheck());
+        backlog.add(entry);
+        backlogWeight += entry.getWeight();
+        readPosition = position;
+    }
+
+    /** Returns about the number of pairs that wait behind the batch. */
+    long getBacklogWeight() {
+        return backlogWeight;
+    }
+
+    /** Returns whether nothing is left to send without further records. */
+    boolean isIdle() {
+        return isStale() || (batch.isEmpty() && (backlog.isEmpty() || refusal != null));
+    }
+
+    /** Returns whether a range has returned to an earlier state or another epoch, so that a new writer must start from the ranges' offsets. */
+    boolean isStale() {
+        return offsets.isStale();
+    }
+
+    /** Returns the error of a record that the cluster does not accept. This writer sends only the records before it. */
+    @Nullable
+    RuntimeException getRefusal() {
+        return refusal;
+    }
+
+    long getAcknowledgedOffset() {
+        return acknowledgedPosition.offset();
+    }
+
+    /** Returns the first offset that neither this consumer nor an earlier one has applied anywhere. */
+    long getFirstUnappliedOffset() {
+        return Math.max(acknowledgedPosition.offset(), highestStartPosition.offset());
+    }
+
+    /** Returns the highest position through which this consumer or an earlier one has read the log. */
+    PartitionPosition getHighestReadPosition() {
+        return readPosition.offset() < highestStartPosition.offset() ? highestStartPosition : readPosition;
+    }
+
+    PartitionPosition getStoredPosition() {
+        return storedPosition;
+    }
+
+    int getOrderedPartitionCount() {
+        return orderedPartitionCount;
+    }
+
+    void setOrderedPartitionCount(int count) {
+        orderedPartitionCount = count;
+    }
+
+    int getPartitionCount() {
+        return partitionCount;
+    }
+
+    void setPartitionCount(int count) {
+        partitionCount = count;
+    }
+
+    boolean hasUnstoredPosition() {
+        return !storedPosition.equals(acknowledgedPosition.withPartitionCounts(partitionCount, orderedPartitionCount));
+    }
+
+    /** Returns the change that gives all ranges the acknowledged position. It may be in flight beside a batch. */
+    StreamChange createAdvance() {
+        return createAdvance(acknowledgedPosition);
+    }
+
+    private StreamChange createAdvance(PartitionPosition position) {
+        return offsets.createAdvance(position.withPartitionCounts(partitionCount, orderedPartitionCount)
+                .toStreamPosition(offsets.getEpoch()));
+    }
+
+    /** See {@link RangeOffsets#recordResponse}. */
+    boolean recordResponse(StreamChange advance, List<StreamSegment> segments) {
+        boolean isComplete = offsets.recordResponse(advance, segments);
+        long offset = advance.position().offset();
+        if (isComplete && offset >= storedPosition.offset() && offset <= offsets.getMinOffset()) {
+            storedPosition = PartitionPosition.of(advance.position());
+        }
+        return isComplete;
+    }
+
+    /**
+     * Handles a finished request and starts the next. Returns the number of newly acknowledged pairs.
+     *
+     * @throws OrthantException if a retry cannot help
+     */
+    long sendRecords() {
+        long pairCount = 0;
+        try {
+            pairCount = pollResponse();
+        } catch (OrthantException e) {
+            handleFailure(e);
+        }
+        if (isStale() || request != null) {
+            return pairCount;
+        }
+        if (batch.isEmpty() && refusal == null) {
+            fillBatch();
+        }
+        if (pollUserLookup() && !batch.isEmpty()) {
+            startRequest();
+        }
+        return pairCount;
+    }
+
+    private long pollResponse() {
+        Request sent = request;
+        List<StreamSegment> segments = sent == null ? null : sent.call().pollResult();
+        if (sent == null || segments == null) {
+            return 0;
+        }
+        request = null;
+        return recordResponse(sent.advance(), segments) ? acknowledgeBatch() : 0;
+    }
+
+    private long acknowledgeBatch() {
+        acknowledgedPosition = batch.getLast().position();
+        batch.clear();
+        return batchPairCount;
+    }
+
+    private void fillBatch() {
+        int weight = 0;
+        while (!backlog.isEmpty()
+                && services.topics().hasFinishedCheck(backlog.getFirst().topicCheckNumber())
+                && (weight == 0 || weight + backlog.getFirst().getWeight() <= MAX_REQUEST_PAIRS)) {
+            batch.add(backlog.removeFirst());
+            weight += batch.getLast().getWeight();
+        }
+        backlogWeight -= weight;
+        batchPairCount = 0;
+        UnknownUsers unknownUsers = services.unknownUsers();
+        if (unknownUsers != null && !batch.isEmpty()) {
+            List<Update> updates = listDueUpdates();
+            userLookup = new RetriedCall<>(
+                    partition + ": looking up the users again", () -> unknownUsers.lookUpAddedUsers(updates));
+        }
+    }
+
+    /** Returns whether no lookup is pending. */
+    private boolean pollUserLookup() {
+        Set<String> unknownIds = userLookup == null ? Set.of() : userLookup.pollResult();
+        if (unknownIds == null) {
+            return false;
+        }
+        userLookup = null;
+        for (int index = 0; index < batch.size() && !unknownIds.isEmpty(); index++) {
+            Update update = batch.get(index).update();
+            String cause = update == null ? null : UnknownUsers.findCause(update, unknownIds);
+            if (cause != null) {
+                rejectEntry(index, cause);
+            }
+        }
+        return true;
+    }
+
+    /** Sets a record of the batch aside, or else ends the batch and this writer before it. */
+    private void rejectEntry(int index, String cause) {
+        Entry entry = batch.get(index);
+        try {
+            services.validator().setRecordAside(Objects.requireNonNull(entry.record()), cause);
+            batch.set(index, new Entry(entry.position(), null, null, entry.topicCheckNumber()));
+        } catch (IllegalArgumentException e) {
+            refusal = e;
+            batch.subList(index, batch.size()).clear();
+        }
+    }
+
+    private List<Update> listDueUpdates() {
+        List<Update> updates = new ArrayList<>(batch.size());
+        for (Entry entry : batch) {
+            Update update = entry.update() == null
+                    ? null
+                    : offsets.omitAppliedUsers(entry.position().offset() - 1, entry.update());
+            if (update != null) {
+                updates.add(update);
+            }
+        }
+        return updates;
+    }
+
+    private void startRequest() {
+        services.validator().syncDeadLetters();
+        List<Update> updates = listDueUpdates();
+        if (batchPairCount == 0) {
+            batchPairCount = updates.stream().mapToLong(Update::getUserCount).sum();
+        }
+        StreamChange advance = createAdvance(batch.getLast().position());
+        // Encoding costs about as much as the decoding that limits the consumer's thread, so another thread does it.
+        request = new Request(
+                advance,
+                new RetriedCall<>(
+                        "Sending " + describeBatch() + " again",
+                        () -> updates.isEmpty()
+                                ? CompletableFuture.completedFuture(List.of())
+                                : CompletableFuture.completedFuture(updates)
+                                        .thenComposeAsync(
+                                                _ -> services.sender().changeStreams(List.of(advance), updates))));
+    }
+
+    private void handleFailure(OrthantException failure) {
+        request = null;
+        OrthantException located = new OrthantException(
+                failure.getCode(),
+                describeBatch() + ": " + failure.getDetail(),
+                failure.getFailedRanges(),
+                failure.getCause());
+        if (failure.getCode() == ErrorCode.FORBIDDEN) {
+            batch.clear();
+            refusal = located;
+        } else if (failure.getCode() == ErrorCode.LIMIT_EXCEEDED
+                && failure.getFailedRanges().isEmpty()
+                && batch.getFirst().getWeight() > MAX_REQUEST_PAIRS) {
+            batchPairCount = 0;
+            rejectEntry(0, failure.getDetail());
+        } else {
+            throw located;
+        }
+    }
+
+    private String describeBatch() {
+        return "offsets " + acknowledgedPosition.offset() + " to "
+                + (batch.getLast().position().offset() - 1) + " of " + partition;
+    }
+}

@@ -1,0 +1,58 @@
+package io.orthant.kafka;
+
+import io.orthant.client.api.Update;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Decodes records, and sets invalid ones aside. Without a dead-letter file, those throw {@link IllegalArgumentException}. Thread-safe. */
+final class RecordValidator {
+    private static final Logger LOGGER = LoggerFactory.getLogger(RecordValidator.class);
+
+    private final UpdateRecords decoder;
+    private final @Nullable DeadLetterFile deadLetters;
+
+    RecordValidator(UpdateRecords decoder, @Nullable DeadLetterFile deadLetters) {
+        this.decoder = decoder;
+        this.deadLetters = deadLetters;
+    }
+
+    /** Returns null for a record that was set aside. */
+    @Nullable
+    Update decodeUpdate(ConsumerRecord<byte[], byte[]> record) {
+        try {
+            return decoder.decodeUpdate(record.value());
+        } catch (IllegalArgumentException e) {
+            setRecordAside(record, String.valueOf(e.getMessage()));
+            return null;
+        }
+    }
+
+    synchronized void setRecordAside(ConsumerRecord<byte[], byte[]> record, String cause) {
+        String error = "invalid record in topic " + record.topic() + ", partition " + record.partition()
+                + ", at offset " + record.offset() + ": " + cause;
+        if (deadLetters == null) {
+            throw new IllegalArgumentException(error + "; to set such records aside, use --dead-letter-file");
+        }
+        try {
+            deadLetters.appendRecord(record, cause);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        LOGGER.warn("{}", error);
+    }
+
+    /** An offset may pass a record that was set aside only after this. */
+    synchronized void syncDeadLetters() {
+        try {
+            if (deadLetters != null) {
+                deadLetters.syncEntries();
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+}

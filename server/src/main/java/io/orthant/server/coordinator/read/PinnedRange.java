@@ -1,6 +1,0 @@
-package io.orthant.server.coordinator.read;
-
-import io.orthant.bitmap.IdInterval;
-
-/** A version of a range, clipped to {@code interval}, that {@code nodeId} keeps for later requests. */
-public record PinnedRange(IdInterval interval, String nodeId, long pinId, long appliedIndex, ReadVersion version) {}

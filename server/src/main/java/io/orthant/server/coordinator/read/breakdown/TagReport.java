@@ -1,0 +1,201 @@
+package io.orthant.server.coordinator.read.breakdown;
+
+import io.orthant.bitmap.expression.TagNames;
+import io.orthant.client.ErrorCode;
+import io.orthant.client.OrthantException;
+import io.orthant.client.api.BreakdownResponse;
+import io.orthant.client.api.TagCount;
+import io.orthant.client.api.TagSelection;
+import io.orthant.client.api.TagsResponse;
+import io.orthant.server.coordinator.read.context.CheckedJob;
+import io.orthant.server.coordinator.read.context.ReadContext;
+import io.orthant.server.coordinator.read.context.ReadOptions;
+import io.orthant.server.coordinator.read.protocol.Job;
+import io.orthant.server.coordinator.read.protocol.PinnedVersion;
+import io.orthant.server.coordinator.read.protocol.Request;
+import io.orthant.server.coordinator.read.protocol.Response;
+import io.orthant.server.coordinator.read.protocol.Tile;
+import io.orthant.server.coordinator.read.quorum.Query;
+import io.orthant.server.coordinator.read.service.TagCountService;
+import io.orthant.server.coordinator.read.service.TagTotalsBuilder;
+import io.orthant.server.placement.cluster.ClusterView;
+import io.orthant.server.placement.cluster.NodeInfo;
+import io.orthant.server.runtime.Environment;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Counts users per tag, for a breakdown or a tag listing. A round of the read protocol pins one fresh version per range;
+ * then the evaluators sum their tag counts along a tree. If a node fails in between, both steps are repeated.
+ */
+public record TagReport(CheckedJob check, Request.TagQuery query) {
+    /** Bounds the largest message, at about 30 bytes per tag. */
+    private static final int MAX_BREAKDOWN_TAG_COUNT = 1_000_000;
+
+    private static final int MAX_LISTING_LIMIT = 100_000;
+
+    private record Totals(Response.TagTotals totals, CheckedJob.Answer answer) {
+        List<TagCount> toTagCounts() {
+            List<String> names = TagTotalsBuilder.decodeNames(totals);
+            return IntStream.range(0, names.size())
+                    .mapToObj(index -> new TagCount(names.get(index), totals.counts()[index]))
+                    .toList();
+        }
+    }
+
+    public static TagReport ofBreakdown(String expression, TagSelection selection, ReadOptions options) {
+        Integer top = selection.top();
+        if (top != null) {
+            ReadOptions.checkBounds("top", top, 1, Integer.MAX_VALUE);
+        }
+        List<String> tags = selection.tags() == null
+                ? null
+                : selection.tags().stream().distinct().sorted(TagNames.ORDER).toList();
+        // Listed tags are checked like operands, so that a typo does not read as a count of zero.
+        List<String> checked = Stream.concat(
+                        Stream.of(expression),
+                        tags == null ? Stream.empty() : tags.stream().map(TagNames::quote))
+                .toList();
+        int limit = tags == null ? MAX_BREAKDOWN_TAG_COUNT + 1 : tags.size();
+        String prefix = Objects.requireNonNullElse(selection.prefix(), "");
+        CheckedJob check = CheckedJob.parse(Job.Kind.CHECK_TAGS, checked);
+        return new TagReport(
+                tags == null ? check.withListedPrefix(prefix) : check,
+                new Request.TagQuery(
+                        expression,
+                        prefix,
+                        null,
+                        limit,
+                        tags,
+                        top == null || tags != null ? 0 : TopTagPruning.chooseDivisor(top)));
+    }
+
+    public static TagReport ofListing(String prefix, @Nullable String fromTag, int limit, ReadOptions options) {
+        ReadOptions.checkBounds("limit", limit, 1, MAX_LISTING_LIMIT);
+        return new TagReport(
+                CheckedJob.parse(Job.Kind.CHECK_TAGS, List.of()).withListedPrefix(prefix),
+                new Request.TagQuery("ALL", prefix, fromTag, limit + 1, null, 0));
+    }
+
+    public boolean isWide() {
+        return query.limit() > TagCountService.MAX_NARROW_TAG_COUNT;
+    }
+
+    public CompletableFuture<BreakdownResponse> readBreakdown(ReadContext context, @Nullable Integer top) {
+        return readTotals(context, 0)
+                .thenApplyAsync(
+                        result -> {
+                            if (result.totals().counts().length > MAX_BREAKDOWN_TAG_COUNT) {
+                                throw new OrthantException(
+                                        ErrorCode.LIMIT_EXCEEDED,
+                                        "a breakdown covers at most " + MAX_BREAKDOWN_TAG_COUNT
+                                                + " tags; use a longer prefix");
+                            }
+                            List<TagCount> tagCounts = result.toTagCounts();
+                            if (query.tags() != null && tagCounts.isEmpty()) {
+                                // An empty interval has no range that could report the listed tags.
+                                tagCounts = query.tags().stream()
+                                        .map(tag -> new TagCount(tag, 0))
+                                        .toList();
+                            }
+                            // The sort is stable, so ties stay in the order of their names.
+                            List<TagCount> largest = tagCounts.stream()
+                                    .sorted(Comparator.comparingLong(TagCount::count)
+                                            .reversed())
+                                    .limit(top == null ? Long.MAX_VALUE : top)
+                                    .toList();
+                            return new BreakdownResponse(
+                                    result.totals().audienceCount(),
+                                    largest,
+                                    result.answer().findUnverifiedTags(),
+                                    result.answer().findUnknownTags());
+                        },
+                        context.getBulkExecutor());
+    }
+
+    public CompletableFuture<TagsResponse> readListing(ReadContext context) {
+        return readTotals(context, 0)
+                .thenApplyAsync(
+                        result -> {
+                            List<TagCount> tags = result.toTagCounts();
+                            return tags.size() < query.limit()
+                                    ? new TagsResponse(tags, null)
+                                    : new TagsResponse(
+                                            tags.subList(0, tags.size() - 1),
+                                            tags.getLast().tag());
+                        },
+                        context.getBulkExecutor());
+    }
+
+    private CompletableFuture<Totals> readTotals(ReadContext context, int failureCount) {
+        return check.run(context, check.isCheap() ? Query.Mode.ITEMIZED : Query.Mode.BULK, true)
+                .thenCompose(answer -> {
+                    long pinId = answer.read().pinId();
+                    List<Tile> tiles = answer.result().tiles();
+                    return sumCounts(context, pinId, tiles, query).thenCompose(received -> {
+                        context.releasePin(pinId, tiles);
+                        return received instanceof Response.TagTotals totals
+                                ? CompletableFuture.completedFuture(new Totals(totals, answer))
+                                : context.awaitBackoff(failureCount)
+                                        .thenCompose(_ -> readTotals(context, failureCount + 1));
+                    });
+                });
+    }
+
+    /** Completes on the event loop, with exact totals or a refusal. */
+    private static CompletableFuture<Response> sumCounts(
+            ReadContext context, long pinId, List<Tile> tiles, Request.TagQuery pass) {
+        Environment environment = context.services().environment();
+        CompletableFuture<Response> response = new CompletableFuture<>();
+        context.services()
+                .rpc()
+                .sendUnhedgedRequest(
+                        environment.nodeId(),
+                        new Request.CountTags(
+                                pinId,
+                                pass,
+                                groupByNode(
+                                        environment.nodeId(),
+                                        tiles,
+                                        context.services().view()),
+                                context.options().clientId()),
+                        context.deadlineNanos(),
+                        context.isAbandoned(),
+                        true,
+                        response::complete);
+        return response.thenCompose(received -> {
+            if (!(received instanceof Response.TagTotals totals) || totals.maxError() == 0) {
+                return CompletableFuture.completedFuture(received);
+            }
+            return CompletableFuture.supplyAsync(
+                            () -> TopTagPruning.createSecondPass(pass, totals), context.getBulkExecutor())
+                    .thenComposeAsync(secondPass -> sumCounts(context, pinId, tiles, secondPass), environment.loop());
+        });
+    }
+
+    /** The root comes first. The others are ordered by zone, so that few subtrees need a link between two zones. */
+    private static List<Request.Share> groupByNode(String rootNodeId, List<Tile> tiles, ClusterView view) {
+        Map<String, List<PinnedVersion>> versionsByNodeId = new LinkedHashMap<>();
+        versionsByNodeId.put(rootNodeId, new ArrayList<>());
+        for (Tile tile : tiles) {
+            versionsByNodeId
+                    .computeIfAbsent(tile.nodeId(), _ -> new ArrayList<>())
+                    .add(tile.toPinnedVersion());
+        }
+        return versionsByNodeId.entrySet().stream()
+                .map(entry -> new Request.Share(entry.getKey(), entry.getValue()))
+                .sorted(Comparator.comparing(share -> {
+                    NodeInfo node = view.findNode(share.nodeId());
+                    return node == null || share.nodeId().equals(rootNodeId) ? "" : node.zone();
+                }))
+                .toList();
+    }
+}

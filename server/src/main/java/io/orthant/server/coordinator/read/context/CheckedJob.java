@@ -1,0 +1,248 @@
+package io.orthant.server.coordinator.read.context;
+
+import io.orthant.bitmap.IdInterval;
+import io.orthant.bitmap.expression.Expression;
+import io.orthant.bitmap.expression.ExpressionParser;
+import io.orthant.bitmap.expression.TagNames;
+import io.orthant.client.ErrorCode;
+import io.orthant.client.OrthantException;
+import io.orthant.server.coordinator.read.protocol.Job;
+import io.orthant.server.coordinator.read.protocol.JobResult;
+import io.orthant.server.coordinator.read.protocol.Operand;
+import io.orthant.server.coordinator.read.quorum.Query;
+import io.orthant.server.coordinator.read.service.NearMatches;
+import io.orthant.server.placement.cluster.Route;
+import java.util.BitSet;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A parsed job that also checks that its tags exist. There is no global tag dictionary (I7): a tag is unknown only if a
+ * fresh version of every range lacks it.
+ *
+ * @param operands those to check
+ * @param isCheap whether the job may share frames with others, which then wait for it
+ */
+public record CheckedJob(Job job, List<Operand> operands, boolean isCheap) {
+    /** About six typical counts. */
+    private static final int MAX_CHEAP_OPERAND_COUNT = 128;
+
+    /** Hashing the users of a sample takes as long as reading this many dense tags. */
+    private static final int OPERANDS_PER_SAMPLE = 60;
+
+    /** Bounds a frame, which every node parses. One expression of 10,000 names of 100 characters fits. */
+    private static final int MAX_TEXT_LENGTH = 1 << 20;
+
+    private static final int MAX_CHEAP_TEXT_LENGTH = 8 << 10;
+
+    /** Near matches are optional: they cover a few tags, come from a few ranges, and do not delay the error much. */
+    private static final int MAX_DESCRIBED_OPERAND_COUNT = 5;
+
+    private static final int MAX_SUGGESTING_RANGE_COUNT = 64;
+    private static final long SUGGESTION_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
+    /** A query that allows unknown tags waits no longer than this for the ranges outside its interval. */
+    private static final long OPTIONAL_CHECK_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+
+    /**
+     * @param unverifiedTags the operands that only unavailable ranges outside the interval might know
+     * @param unknownTags the operands that were read as empty because the request allows unknown tags
+     */
+    public record Answer(ConsistentRead.Result read, List<String> unverifiedTags, List<String> unknownTags) {
+        public JobResult result() {
+            return read.jobResult();
+        }
+
+        /** Responses omit the field when it is empty. */
+        public @Nullable List<String> findUnverifiedTags() {
+            return unverifiedTags.isEmpty() ? null : unverifiedTags;
+        }
+
+        public @Nullable List<String> findUnknownTags() {
+            return unknownTags.isEmpty() ? null : unknownTags;
+        }
+    }
+
+    /** Any thread may call it. */
+    public static CheckedJob parse(Job.Kind kind, List<String> texts) {
+        long textLength = texts.stream().mapToLong(String::length).sum();
+        if (textLength > MAX_TEXT_LENGTH) {
+            throw new OrthantException(
+                    ErrorCode.LIMIT_EXCEEDED,
+                    "the expressions and tags have " + textLength + " characters; the limit is " + MAX_TEXT_LENGTH);
+        }
+        List<Expression> expressions =
+                texts.stream().map(ExpressionParser::parse).toList();
+        List<Operand> operands = Operand.listAll(expressions);
+        Job job = new Job(kind, List.copyOf(texts), operands.size(), Job.NO_PIN);
+        boolean isCheap = estimateCost(expressions) + job.getValueCount() <= MAX_CHEAP_OPERAND_COUNT
+                && textLength <= MAX_CHEAP_TEXT_LENGTH
+                && operands.stream().allMatch(Operand::isTag);
+        return new CheckedJob(job, operands, isCheap);
+    }
+
+    /** Returns the work of {@code expressions} in operands, of which each occurrence counts. */
+    private static long estimateCost(List<Expression> expressions) {
+        long cost = 0;
+        for (Expression expression : expressions) {
+            cost += switch (expression) {
+                case Expression.Sample _ -> OPERANDS_PER_SAMPLE;
+                case Expression.TagTerm _, Expression.All _ -> 1;
+                default -> estimateCost(expression.getChildren());
+            };
+        }
+        return cost;
+    }
+
+    public CheckedJob withoutCheck() {
+        return new CheckedJob(new Job(job.kind(), job.arguments(), 0, Job.NO_PIN), List.of(), isCheap);
+    }
+
+    /** Returns a job whose pinned versions also agree on all tags with {@code prefix}. */
+    public CheckedJob withListedPrefix(String prefix) {
+        return new CheckedJob(job.withListedPrefix(prefix), operands, isCheap);
+    }
+
+    /** Runs the count of an export plan. */
+    public CompletableFuture<Answer> runPlan(ReadContext context) {
+        // The ranges learn of a drop's completion up to a minute late. A version below the drop would expire with its
+        // record.
+        CheckedJob planning = context.options().interval().equals(IdInterval.ALL)
+                ? new CheckedJob(job.withResolvedPrefix(), operands, isCheap)
+                : this;
+        return planning.run(context, isCheap ? Query.Mode.SHARED_BULK : Query.Mode.BULK, false);
+    }
+
+    public CompletableFuture<Answer> run(ReadContext context) {
+        return run(context, isCheap ? Query.Mode.SHARED : Query.Mode.BULK, false);
+    }
+
+    /** Runs the job over the request's interval. If it succeeds, the caller must release the pin. */
+    public CompletableFuture<Answer> run(ReadContext context, Query.Mode mode, boolean isPinned) {
+        return runAttempt(
+                new ConsistentRead(context, job, context.options().interval(), mode, isPinned), ReadVersion.INITIAL, 1);
+    }
+
+    private CompletableFuture<Answer> runAttempt(ConsistentRead reader, ReadVersion minimum, int attemptCount) {
+        ReadVersion required = reader.context().options().version();
+        return reader.readAtLeast(required != null && attemptCount == 1 ? required : minimum)
+                .thenCompose(read -> {
+                    if (required != null) {
+                        // Clients repeat a request after tag_incomplete, which is futile for a part of an outdated
+                        // export plan.
+                        read.requireVersion(
+                                reader.context(),
+                                required,
+                                job.kind() == Job.Kind.COUNT ? ErrorCode.CONFLICT : ErrorCode.TAG_INCOMPLETE);
+                    }
+                    if (read.jobResult().missingOperands().length == 0) {
+                        return CompletableFuture.completedFuture(new Answer(read, List.of(), List.of()));
+                    }
+                    return verifyMissing(reader, read, attemptCount).whenComplete((_, failure) -> {
+                        if (failure != null) {
+                            read.releasePin(reader.context());
+                        }
+                    });
+                });
+    }
+
+    private CompletableFuture<Answer> verifyMissing(
+            ConsistentRead reader, ConsistentRead.Result read, int attemptCount) {
+        ReadContext context = reader.context();
+        List<Operand> missing = selectMissing(operands, read.jobResult());
+        if (context.options().allowsUnknownTags()
+                && context.options().interval().equals(IdInterval.ALL)) {
+            return createAnswer(context, read, missing, read.jobResult());
+        }
+        // The check gets half of the remaining time, so that ranges outside the interval cannot fail the query (P4).
+        Job check = new Job(
+                Job.Kind.CHECK_TAGS,
+                missing.stream().map(Operand::toExpression).toList(),
+                missing.size(),
+                Job.NO_PIN,
+                null,
+                read.version().committedIds(),
+                context.options().clientId(),
+                null,
+                null);
+        long maxTimeoutNanos = context.options().allowsUnknownTags() ? OPTIONAL_CHECK_TIMEOUT_NANOS : Long.MAX_VALUE;
+        return context.withTimeout(Math.min(maxTimeoutNanos, (context.deadlineNanos() - context.getNanoTime()) / 2))
+                .tryJob(check, IdInterval.ALL, Query.Mode.TAG_CHECK)
+                .thenCompose(result -> {
+                    String newerTag = read.version().findNewerTag(result.digest());
+                    if (newerTag == null) {
+                        return createAnswer(context, read, selectMissing(missing, result), result);
+                    }
+                    // A tag that a save has created since the first round would otherwise count as known and empty.
+                    if (attemptCount == ConsistentRead.MAX_ATTEMPT_COUNT) {
+                        throw ConsistentRead.createTagIncomplete(newerTag);
+                    }
+                    read.releasePin(context);
+                    context.services().tagRetryCounter().increment();
+                    return runAttempt(reader, read.version().addOperations(result.digest()), attemptCount + 1);
+                });
+    }
+
+    private static CompletableFuture<Answer> createAnswer(
+            ReadContext context, ConsistentRead.Result read, List<Operand> missing, JobResult check) {
+        List<String> names = missing.stream().map(Operand::getName).toList();
+        boolean isComplete = check.status() == JobResult.Status.COMPLETE;
+        if (missing.isEmpty() || (isComplete && context.options().allowsUnknownTags())) {
+            return CompletableFuture.completedFuture(new Answer(read, List.of(), names));
+        }
+        if (isComplete) {
+            return rejectUnknown(context, missing);
+        }
+        // A query over all IDs has heard from every range, so it has no unverified tags.
+        if (context.options().interval().equals(IdInterval.ALL)) {
+            throw context.createFailure(check);
+        }
+        return CompletableFuture.completedFuture(new Answer(read, names, List.of()));
+    }
+
+    private static List<Operand> selectMissing(List<Operand> operands, JobResult result) {
+        return BitSet.valueOf(result.missingOperands()).stream()
+                .mapToObj(operands::get)
+                .toList();
+    }
+
+    private static CompletableFuture<Answer> rejectUnknown(ReadContext context, List<Operand> unknown) {
+        ReadContext limited = context.withTimeout(
+                Math.min(SUGGESTION_TIMEOUT_NANOS, (context.deadlineNanos() - context.getNanoTime()) / 2));
+        CompletableFuture<String> detail = CompletableFuture.completedFuture("");
+        for (Operand operand : unknown.subList(0, Math.min(unknown.size(), MAX_DESCRIBED_OPERAND_COUNT))) {
+            detail = detail.thenCombine(describeUnknown(limited, operand), (earlier, text) -> earlier + text + "; ");
+        }
+        int otherCount = unknown.size() - MAX_DESCRIBED_OPERAND_COUNT;
+        return detail.thenApply(text -> {
+            throw new OrthantException(
+                    ErrorCode.UNKNOWN_TAG,
+                    text + (otherCount > 0 ? otherCount + " more are unknown; " : "")
+                            + "allow_unknown_tags reads unknown tags as empty");
+        });
+    }
+
+    private static CompletableFuture<String> describeUnknown(ReadContext context, Operand operand) {
+        if (!operand.isTag()) {
+            return CompletableFuture.completedFuture("no tag matches " + operand.describe());
+        }
+        List<Route> routes = context.services().view().getRoutes(IdInterval.ALL);
+        long lastId = routes.size() > MAX_SUGGESTING_RANGE_COUNT
+                ? routes.get(MAX_SUGGESTING_RANGE_COUNT - 1).getInterval().lastId()
+                : Long.MAX_VALUE;
+        Job suggest = new Job(Job.Kind.SUGGEST_TAGS, List.of(operand.getName()), 0, Job.NO_PIN);
+        return context.tryJob(suggest, new IdInterval(0, lastId), Query.Mode.BULK)
+                .thenApply(result -> {
+                    List<String> candidates = result.tiles().stream()
+                            .flatMap(tile -> tile.evaluation().tagNames().stream())
+                            .toList();
+                    List<String> matches = NearMatches.selectNearest(operand.getName(), candidates).stream()
+                            .map(TagNames::describe)
+                            .toList();
+                    return "unknown tag " + operand.describe()
+                            + (matches.isEmpty() ? "" : " (did you mean " + String.join(" or ", matches) + "?)");
+                });
+    }
+}

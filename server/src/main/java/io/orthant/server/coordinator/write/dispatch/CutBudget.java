@@ -1,0 +1,39 @@
+package io.orthant.server.coordinator.write.dispatch;
+
+/**
+ * Bounds the memory of the pieces that batches are cut into. Each piece repeats the tag names, so together they can be many times
+ * as large as their batch. Any thread may call it.
+ */
+final class CutBudget {
+    private static final int HEAP_DIVISOR = 16;
+
+    /** The first {@code pieceCount} pieces may be cut. The caller releases {@code byteCount}. */
+    record Reservation(int pieceCount, long byteCount) {}
+
+    private final long limitBytes;
+    private long reservedBytes;
+
+    CutBudget(long heapBytes) {
+        limitBytes = heapBytes / HEAP_DIVISOR;
+    }
+
+    /** Always grants a little more than {@code batchBytes}, which {@code WriteBudget} has charged, and so at least one piece. */
+    synchronized Reservation reservePieces(long[] pieceBytes, int batchBytes) {
+        long allowedBytes = Math.max(batchBytes + batchBytes / 4L, limitBytes - reservedBytes);
+        int pieceCount = 1;
+        long byteCount = pieceBytes[0];
+        while (pieceCount < pieceBytes.length && byteCount + pieceBytes[pieceCount] <= allowedBytes) {
+            byteCount += pieceBytes[pieceCount++];
+        }
+        reservedBytes += byteCount;
+        return new Reservation(pieceCount, byteCount);
+    }
+
+    synchronized void chargeBytes(long byteCount) {
+        reservedBytes += byteCount;
+    }
+
+    synchronized void releaseBytes(long byteCount) {
+        reservedBytes -= byteCount;
+    }
+}

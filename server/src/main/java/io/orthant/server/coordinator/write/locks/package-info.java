@@ -1,0 +1,2 @@
+/** Queues the writes that wait for a locked tag. */
+package io.orthant.server.coordinator.write.locks;

@@ -1,0 +1,2 @@
+/** The messages, options and results of writes. */
+package io.orthant.server.coordinator.write.protocol;

@@ -1,0 +1,248 @@
+package io.orthant.server.coordinator.write.service;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.orthant.bitmap.IdInterval;
+import io.orthant.bitmap.ids.UpdateBatch;
+import io.orthant.server.coordinator.write.dispatch.WriteDispatcher;
+import io.orthant.server.coordinator.write.locks.PendingTagRecords;
+import io.orthant.server.coordinator.write.locks.TagLockQueue;
+import io.orthant.server.coordinator.write.protocol.WriteBudget;
+import io.orthant.server.coordinator.write.protocol.WriteMessages.LeaderProbe;
+import io.orthant.server.coordinator.write.protocol.WriteMessages.LeaderProbeReply;
+import io.orthant.server.coordinator.write.protocol.WriteMessages.Proposal;
+import io.orthant.server.coordinator.write.protocol.WriteMessages.Relay;
+import io.orthant.server.coordinator.write.protocol.WriteMessages.RelayReply;
+import io.orthant.server.coordinator.write.protocol.WriteMessages.ReplicaReply;
+import io.orthant.server.coordinator.write.protocol.WriteMessages.ReplicaReport;
+import io.orthant.server.coordinator.write.protocol.WriteMessages.Reply;
+import io.orthant.server.coordinator.write.protocol.WriteMessages.WriteFrame;
+import io.orthant.server.coordinator.write.protocol.WriteMessages.WriteReplies;
+import io.orthant.server.coordinator.write.protocol.WriteResult;
+import io.orthant.server.replica.range.LocalReplica;
+import io.orthant.server.replica.range.LocalReplicas;
+import io.orthant.server.replica.range.Operation;
+import io.orthant.server.replica.range.Outcome;
+import io.orthant.server.replica.range.RangeDescriptor;
+import io.orthant.server.replica.range.ReplicaStatus;
+import io.orthant.server.replica.range.Write;
+import io.orthant.server.replica.tags.Admission;
+import io.orthant.server.replica.tags.TagStep;
+import io.orthant.server.runtime.Environment;
+import io.orthant.server.runtime.EventLoop;
+import io.orthant.server.trace.Stage;
+import io.orthant.server.trace.Trace;
+import io.orthant.server.transport.Transport;
+import io.orthant.server.transport.Transport.Lane;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The receiving side: proposes parts to local replicas, relays them, and answers probes. Runs on the event loop. */
+public final class WriteService {
+    private static final Logger LOGGER = LoggerFactory.getLogger(WriteService.class);
+
+    /** How long an acknowledgement waits for the rest of its frame: longer than a commit on a busy node. */
+    private static final long ACKNOWLEDGEMENT_DELAY_NANOS = MILLISECONDS.toNanos(25);
+
+    private final EventLoop loop;
+    private final Transport transport;
+    private final LocalReplicas replicas;
+    private final WriteDispatcher dispatcher;
+    private final WriteBudget budget;
+    private final PendingTagRecords pendingRecords;
+    private final TagLockQueue tagLocks;
+    private final DuplicateFilter duplicates = new DuplicateFilter();
+    private final PendingUpdates pendingUpdates = new PendingUpdates();
+
+    public WriteService(
+            Environment environment,
+            Transport transport,
+            LocalReplicas replicas,
+            WriteDispatcher dispatcher,
+            WriteBudget budget) {
+        this.loop = environment.loop();
+        this.transport = transport;
+        this.replicas = replicas;
+        this.dispatcher = dispatcher;
+        this.budget = budget;
+        pendingRecords = new PendingTagRecords(environment.heapBytes(), replicas);
+        tagLocks = new TagLockQueue(loop, pendingRecords);
+    }
+
+    public void start() {
+        transport.register(WriteFrame.class, this::handleFrame);
+        transport.register(
+                LeaderProbe.class,
+                (nodeId, probe) ->
+                        transport.send(nodeId, Lane.INTERACTIVE, new LeaderProbeReply(listReports(probe.intervals()))));
+    }
+
+    private void handleFrame(String senderNodeId, WriteFrame frame) {
+        if (!duplicates.admitFrame(frame.streamId(), frame.frameNumber())) {
+            return;
+        }
+        FrameReplies replies = new FrameReplies(senderNodeId, frame.proposals().size());
+        for (Proposal proposal : frame.proposals()) {
+            if (!isWellFormed(senderNodeId, proposal.write())) {
+                continue;
+            }
+            if (proposal.relay() == null) {
+                proposeWrite(proposal.attemptId(), proposal.write(), replies);
+            } else {
+                relayWrite(proposal.attemptId(), proposal.write(), proposal.relay(), replies);
+            }
+        }
+    }
+
+    /** A malformed entry in the log would stop every replica of its range, again at each restart. */
+    private static boolean isWellFormed(String senderNodeId, Write write) {
+        try {
+            if (write.interval().isEmpty()) {
+                throw new IllegalArgumentException("the interval is empty");
+            }
+            if (write.operation() instanceof Operation.PutMetadata) {
+                throw new IllegalArgumentException("only the system range takes PutMetadata");
+            }
+            byte[] batch = write.operation().findBatch();
+            if (batch != null) {
+                UpdateBatch.wrap(batch).checkStructure(write.interval());
+            }
+            return true;
+        } catch (IllegalArgumentException e) {
+            LOGGER.error("Dropped a malformed write for {} from node {}", write.interval(), senderNodeId, e);
+            return false;
+        }
+    }
+
+    private void proposeWrite(long attemptId, Write write, FrameReplies replies) {
+        IdInterval interval = write.interval();
+        Trace trace = new Trace(replies.arrivalNanos);
+        trace.endStage(Stage.DISPATCH, loop.getNanoTime());
+        LocalReplica replica = replicas.findReplica(RangeDescriptor.toRangeId(interval.firstId()));
+        // The callback must not capture write, whose batch would stay on the heap beside the log's copy.
+        TagStep.Begin beginStep = write.operation() instanceof Operation.ChangeTags(TagStep.Begin step) ? step : null;
+        LocalReplica.WriteCallback callback = new LocalReplica.WriteCallback() {
+            private List<byte[]> payloads = List.of();
+
+            @Override
+            public void onPayload(byte[] payload) {
+                payloads = List.of(payload);
+            }
+
+            @Override
+            public Trace getTrace() {
+                return trace;
+            }
+
+            @Override
+            public void onOutcome(Outcome outcome, long count) {
+                trace.endStage(Stage.ACKNOWLEDGEMENT, loop.getNanoTime());
+                if (outcome == Outcome.DONE && replica != null && beginStep != null) {
+                    tagLocks.recordAdmission(
+                            beginStep,
+                            Admission.decode(count),
+                            replica.getView().tagRegistry());
+                }
+                boolean isMisrouted = outcome == Outcome.NOT_LEADER || outcome == Outcome.WRONG_RANGE;
+                List<ReplicaReport> reports = isMisrouted ? listReports(List.of(interval)) : List.of();
+                replies.addReply(
+                        new ReplicaReply(attemptId, outcome, count, payloads, reports), outcome == Outcome.DONE, trace);
+            }
+        };
+        if (replica == null) {
+            callback.onOutcome(Outcome.WRONG_RANGE, 0);
+            return;
+        }
+        Admission admission =
+                write.operation() instanceof Operation.ChangeTags(TagStep.RegistryStep step) && replica.isLeader()
+                        ? tagLocks.interceptStep(step, replica.getView())
+                        : null;
+        if (admission != null) {
+            callback.onOutcome(Outcome.DONE, admission.encode());
+        } else if (write.operation() instanceof Operation.ChangeTags(TagStep.Begin begin)) {
+            replica.proposeWrite(write, pendingRecords.reserveOperation(begin.operation(), callback));
+        } else {
+            pendingUpdates.proposeWrite(write, callback, replica::proposeWrite);
+        }
+    }
+
+    private void relayWrite(long attemptId, Write write, Relay relay, FrameReplies replies) {
+        Trace trace = new Trace(replies.arrivalNanos);
+        long charge = WriteBudget.computeRelayCharge(write.operation());
+        if (!budget.tryReserve(charge)) {
+            replies.addReply(
+                    new RelayReply(attemptId, WriteResult.ofRejection(write.interval(), WriteResult.Cause.BUSY)),
+                    false,
+                    trace);
+            return;
+        }
+        dispatcher.submitWrite(write, relay.hopCount(), loop.getNanoTime() + relay.timeoutNanos(), trace, result -> {
+            budget.release(charge);
+            replies.addReply(
+                    new RelayReply(attemptId, result), result.failures().isEmpty(), trace);
+        });
+    }
+
+    private List<ReplicaReport> listReports(List<IdInterval> intervals) {
+        List<ReplicaReport> reports = new ArrayList<>();
+        if (intervals.isEmpty()) {
+            return reports;
+        }
+        for (LocalReplica replica : replicas.getReplicas()) {
+            if (intervals.stream().anyMatch(replica.getDescriptor().interval()::overlaps)) {
+                ReplicaStatus status = replica.getStatus();
+                reports.add(new ReplicaReport(
+                        status.descriptor(), status.term(), status.leaderNodeId(), status.isRecovering()));
+            }
+        }
+        return reports;
+    }
+
+    /** Collects the replies to one frame, so that they usually return in one message. */
+    private final class FrameReplies {
+        private final String nodeId;
+        private final long arrivalNanos = loop.getNanoTime();
+        private Trace lastTrace = Trace.DISABLED;
+        private List<Reply> unsentReplies = new ArrayList<>();
+        private int outstandingCount;
+        private EventLoop.@Nullable Timer timer;
+        private boolean isSendDue;
+
+        FrameReplies(String nodeId, int proposalCount) {
+            this.nodeId = nodeId;
+            this.outstandingCount = proposalCount;
+        }
+
+        /** Only an acknowledgement waits, because the retry of a refused part delays its request. */
+        void addReply(Reply reply, boolean isAcknowledgement, Trace trace) {
+            lastTrace = trace;
+            unsentReplies.add(reply);
+            outstandingCount--;
+            if (isSendDue) {
+                return;
+            }
+            if (outstandingCount == 0 || !isAcknowledgement) {
+                isSendDue = true;
+                if (timer != null) {
+                    timer.cancel();
+                }
+                loop.execute(this::sendReplies);
+            } else if (timer == null) {
+                timer = loop.schedule(ACKNOWLEDGEMENT_DELAY_NANOS, this::sendReplies);
+            }
+        }
+
+        private void sendReplies() {
+            timer = null;
+            isSendDue = false;
+            transport.send(
+                    nodeId,
+                    Lane.REPLICATION,
+                    new WriteReplies(unsentReplies, lastTrace.finishForReply(loop.getNanoTime())));
+            unsentReplies = new ArrayList<>();
+        }
+    }
+}

@@ -1,0 +1,34 @@
+package io.orthant.server.ingest.batch;
+
+import io.orthant.client.api.ImportFormat;
+import io.orthant.client.api.TableColumns;
+import io.orthant.server.coordinator.write.protocol.TagScope;
+import io.orthant.server.coordinator.write.protocol.WriteOptions;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The parameters of an import.
+ *
+ * @param tag not normalized yet; required for formats that name no tags
+ * @param replaces whether the input replaces the members of {@code tag}, or of all tags of the tag columns, instead of adding to them
+ * @param allowsEmpty whether a replace accepts an input that adds no user
+ * @param allowsShrink whether a replace may leave a target with less than half of its pairs; {@code allowsEmpty} implies it
+ * @param write its timeout limits the wait for each acknowledgement, and its producer fences earlier attempts
+ * @param clientId the client that the node charges for the work
+ * @param isAbandoned returns true once the client has disconnected
+ * @param revocationCheck throws {@code unauthenticated} once the request's token is revoked
+ */
+public record ImportOptions(
+        ImportFormat format,
+        IdScheme idScheme,
+        @Nullable String tag,
+        TableColumns columns,
+        boolean replaces,
+        boolean allowsEmpty,
+        boolean allowsShrink,
+        WriteOptions write,
+        TagScope scope,
+        long clientId,
+        BooleanSupplier isAbandoned,
+        Runnable revocationCheck) {}

@@ -1,0 +1,162 @@
+package io.orthant.server.ingest.batch;
+
+import io.orthant.bitmap.ids.IdSet;
+import io.orthant.bitmap.ids.StringId;
+import io.orthant.bitmap.ids.UpdateBatch;
+import io.orthant.bitmap.ids.UpdateBatch.Kind;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * Groups rows by tag into batches. A batch holds all additions of its rows, followed by the removals that no later row
+ * undoes, which has the effect of the rows in their order.
+ */
+public final class PairCollector {
+    /** A row takes 20 bytes here, and 2 to 12 once encoded. Smaller batches repeat more tag names. */
+    private static final int MAX_ROW_COUNT = 1 << 17;
+
+    /** Holds about 25,000 tags of ordinary length. */
+    private static final int MAX_TABLE_BYTES = 2 << 20;
+
+    private final List<ImportBatch> batches = new ArrayList<>();
+    private final UpdateBatch.Builder updates = new UpdateBatch.Builder();
+    private TagTable tags = new TagTable();
+    private int[] tagNumbers = new int[1024];
+
+    /** The ID of a removal is stored as its complement, which is negative. */
+    private long[] signedIds = new long[tagNumbers.length];
+
+    /** The string IDs of the rows, which then hold indexes into this list. */
+    private final List<StringId> strings = new ArrayList<>();
+
+    private final Map<StringId, Integer> indexesByString = new HashMap<>();
+
+    private int rowCount;
+    private int removalCount;
+
+    /**
+     * Returns a number for {@link #addRow}.
+     *
+     * @throws IllegalArgumentException if the characters are not a valid tag name
+     */
+    public int internTag(char[] buffer, int start, int end) {
+        return tags.internTag(buffer, start, end);
+    }
+
+    /** Returns the {@code userId} that stands for a string ID in {@link #addRow}. */
+    public long internUser(StringId userId) {
+        return indexesByString.computeIfAbsent(userId, _ -> {
+            strings.add(userId);
+            return strings.size() - 1;
+        });
+    }
+
+    public void addRow(Kind kind, int tagNumber, long userId) {
+        if (rowCount == tagNumbers.length) {
+            tagNumbers = Arrays.copyOf(tagNumbers, rowCount * 2);
+            signedIds = Arrays.copyOf(signedIds, rowCount * 2);
+        }
+        tagNumbers[rowCount] = tagNumber;
+        signedIds[rowCount] = kind == Kind.ADD ? userId : ~userId;
+        removalCount += kind == Kind.ADD ? 0 : 1;
+        rowCount++;
+    }
+
+    /** Ends the batch if it is full, which invalidates the numbers of tags and users. */
+    public void encodeIfFull() {
+        if (rowCount >= MAX_ROW_COUNT || tags.getByteCount() > MAX_TABLE_BYTES) {
+            encodeRows();
+        }
+    }
+
+    /** Returns the batches of all rows, without their end positions. */
+    public List<ImportBatch> finishBatches() {
+        if (rowCount > 0) {
+            encodeRows();
+        }
+        return batches;
+    }
+
+    private void encodeRows() {
+        long[] groupedIds = new long[rowCount];
+        int[] ends = groupRowsByTag(groupedIds);
+        for (Kind kind : removalCount > 0 ? List.of(Kind.ADD, Kind.REMOVE) : List.of(Kind.ADD)) {
+            for (int tagNumber = 0; tagNumber < ends.length; tagNumber++) {
+                int start = tagNumber == 0 ? 0 : ends[tagNumber - 1];
+                int count = kind == Kind.ADD
+                        ? selectAdditions(groupedIds, start, ends[tagNumber])
+                        : selectRemovals(groupedIds, start, ends[tagNumber]);
+                if (count > 0) {
+                    appendUpdate(kind, tags.getUtf8Name(tagNumber), count);
+                }
+            }
+        }
+        batches.add(new ImportBatch(updates.build(), rowCount, removalCount < rowCount, removalCount > 0, ""));
+        rowCount = 0;
+        removalCount = 0;
+        tags = new TagTable();
+        strings.clear();
+        indexesByString.clear();
+    }
+
+    private void appendUpdate(Kind kind, byte[] utf8Tag, int idCount) {
+        if (strings.isEmpty()) {
+            updates.append(kind, utf8Tag, signedIds, idCount);
+        } else {
+            List<StringId> userIds = Arrays.stream(signedIds, 0, idCount)
+                    .mapToObj(index -> strings.get((int) index))
+                    .toList();
+            updates.append(kind, new String(utf8Tag, StandardCharsets.UTF_8), IdSet.ofStrings(userIds));
+        }
+    }
+
+    /** Fills {@code groupedIds} by a stable counting sort, and returns where each tag's rows end in it. */
+    private int[] groupRowsByTag(long[] groupedIds) {
+        int[] offsets = new int[tags.getTagCount()];
+        for (int row = 0; row < rowCount; row++) {
+            offsets[tagNumbers[row]]++;
+        }
+        int total = 0;
+        for (int tagNumber = 0; tagNumber < offsets.length; tagNumber++) {
+            total += offsets[tagNumber];
+            offsets[tagNumber] = total - offsets[tagNumber];
+        }
+        for (int row = 0; row < rowCount; row++) {
+            groupedIds[offsets[tagNumbers[row]]++] = signedIds[row];
+        }
+        return offsets;
+    }
+
+    /** Copies a tag's added IDs to {@code signedIds}, which the rows have left, and returns their count. */
+    private int selectAdditions(long[] groupedIds, int start, int end) {
+        int count = 0;
+        for (int row = start; row < end; row++) {
+            signedIds[count] = groupedIds[row];
+            count += groupedIds[row] >= 0 ? 1 : 0;
+        }
+        return count;
+    }
+
+    /** Like {@link #selectAdditions}, for the IDs whose last row is a removal. */
+    private int selectRemovals(long[] groupedIds, int start, int end) {
+        Set<Long> removedIds = new HashSet<>();
+        for (int row = start; row < end; row++) {
+            if (groupedIds[row] < 0) {
+                removedIds.add(~groupedIds[row]);
+            } else {
+                removedIds.remove(groupedIds[row]);
+            }
+        }
+        int count = 0;
+        for (long userId : removedIds) {
+            signedIds[count++] = userId;
+        }
+        return count;
+    }
+}

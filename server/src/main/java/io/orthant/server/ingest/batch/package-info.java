@@ -1,0 +1,2 @@
+/** The batches of (user, tag) pairs that an import produces, and its options. */
+package io.orthant.server.ingest.batch;

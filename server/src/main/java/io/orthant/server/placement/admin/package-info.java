@@ -1,0 +1,2 @@
+/** Executes administrative requests on the node that receives them. */
+package io.orthant.server.placement.admin;

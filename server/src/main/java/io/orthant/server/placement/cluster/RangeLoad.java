@@ -1,0 +1,10 @@
+package io.orthant.server.placement.cluster;
+
+/**
+ * A range's size and smoothed load, as its leader measures them.
+ *
+ * @param evaluationCores CPU seconds per second spent on queries
+ */
+public record RangeLoad(long storedBytes, double writtenPairsPerSecond, double evaluationCores) {
+    public static final RangeLoad NONE = new RangeLoad(0, 0, 0);
+}

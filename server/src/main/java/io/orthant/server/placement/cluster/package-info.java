@@ -1,0 +1,2 @@
+/** The interfaces, values and messages through which other packages see and administer the cluster. */
+package io.orthant.server.placement.cluster;

@@ -1,0 +1,191 @@
+package io.orthant.server.replica.group;
+
+import io.orthant.raft.Entry;
+import io.orthant.raft.RaftMessage;
+import io.orthant.server.replica.protocol.ReplicaMessages.Envelope;
+import io.orthant.server.replica.protocol.ReplicaMessages.RaftFrame;
+import io.orthant.server.replica.protocol.ReplicaMessages.WitnessReport;
+import io.orthant.server.replica.range.LogRecords.DiskPosition;
+import io.orthant.server.replica.store.NodeStore;
+import io.orthant.server.runtime.Environment;
+import io.orthant.server.runtime.EventLoop;
+import io.orthant.server.transport.Pacer;
+import io.orthant.server.transport.Pacing;
+import io.orthant.server.transport.Transport;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Coalesces the Raft messages of all ranges per peer, and exchanges log positions with each frame. */
+public final class RaftChannel {
+    private static final Logger LOGGER = LoggerFactory.getLogger(RaftChannel.class);
+
+    /** Bounds the transient copies that encoding a frame takes. */
+    private static final long MAX_FRAME_BYTES = 2 << 20;
+
+    /** Nodes that share a range send each other a frame after at most 2 s. */
+    private static final long MAX_SILENCE_NANOS = TimeUnit.SECONDS.toNanos(3);
+
+    /** A node without replicas has no reason to send frames, so it answers some, lest it seem silent. */
+    private static final long REPLY_PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(1500);
+
+    public interface Listener {
+        /**
+         * Called after the node's store ID has changed, and before any message of the frame that proved the rollback.
+         *
+         * @param sparesSettledReplicas the lost position is of another incarnation, so a replica that counts under this one has lost nothing
+         */
+        void onRollback(boolean sparesSettledReplicas);
+
+        void onEnvelope(String senderNodeId, Envelope envelope);
+    }
+
+    private final class Peer {
+        final String nodeId;
+        final HeartbeatBypass bypass = new HeartbeatBypass(loop.getNanoTime());
+        boolean hasRecentFrame;
+        long receivedNanos = startNanos;
+        long sentNanos = startNanos;
+
+        /** The peer's latest known process has begun an orderly stop. */
+        boolean hasAnnouncedStop;
+
+        List<Envelope> envelopes = new ArrayList<>();
+        long queuedBytes;
+
+        Peer(String nodeId) {
+            this.nodeId = nodeId;
+        }
+    }
+
+    private final EventLoop loop;
+    private final Transport transport;
+    private final NodeStore store;
+    private final Listener listener;
+    private final Map<String, Peer> peers = new HashMap<>();
+    private final List<Peer> pendingPeers = new ArrayList<>();
+    private final Pacer pacer;
+    private final long startNanos;
+
+    public RaftChannel(Environment environment, Transport transport, NodeStore store, Listener listener) {
+        loop = environment.loop();
+        startNanos = loop.getNanoTime();
+        pacer = new Pacer(environment.loop(), Pacing.forRaftFrames(environment.workers()), this::sendPendingFrames);
+        this.transport = transport;
+        this.store = store;
+        this.listener = listener;
+    }
+
+    /** Returns the time since the peer's last frame, or since the start of this channel. */
+    public long getSilenceNanos(String nodeId) {
+        return loop.getNanoTime() - peers.computeIfAbsent(nodeId, Peer::new).receivedNanos;
+    }
+
+    /** Returns whether the peer has sent no frame during this start, or none for several seconds. */
+    public boolean isSilent(String nodeId) {
+        return !store.getWitnesses().hasEcho(nodeId) || getSilenceNanos(nodeId) >= MAX_SILENCE_NANOS;
+    }
+
+    /** Answers the notice, which shows its sender that this node runs. */
+    public void handleStopNotice(String nodeId) {
+        Peer peer = peers.computeIfAbsent(nodeId, Peer::new);
+        peer.hasAnnouncedStop = true;
+        peer.receivedNanos = loop.getNanoTime();
+        sendFrame(peer);
+    }
+
+    public boolean hasAnnouncedStop(String nodeId) {
+        return peers.computeIfAbsent(nodeId, Peer::new).hasAnnouncedStop;
+    }
+
+    /** Sends a frame at once. A peer that has sent none so far answers it. */
+    public void sendPosition(String nodeId) {
+        sendFrame(peers.computeIfAbsent(nodeId, Peer::new));
+    }
+
+    /** Sends a frame unless the peer has been sent one since the last call. */
+    public void reportPosition(String nodeId) {
+        Peer peer = peers.computeIfAbsent(nodeId, Peer::new);
+        if (!peer.hasRecentFrame) {
+            sendFrame(peer);
+        }
+        peer.hasRecentFrame = false;
+    }
+
+    void send(String nodeId, Envelope envelope) {
+        Peer peer = peers.computeIfAbsent(nodeId, Peer::new);
+        if (peer.envelopes.isEmpty()) {
+            pendingPeers.add(peer);
+        }
+        peer.envelopes.add(envelope);
+        if (envelope.message() instanceof RaftMessage.Append append) {
+            for (Entry entry : append.entries()) {
+                peer.queuedBytes += entry.getSizeBytes();
+            }
+        }
+        if (peer.queuedBytes >= MAX_FRAME_BYTES) {
+            sendFrame(peer);
+        }
+    }
+
+    /** Sends the queued messages at once, unless the node has used up its share of frames; they then wait for more. */
+    public void flush() {
+        if (!pendingPeers.isEmpty()) {
+            pacer.flushOrSchedule();
+        }
+    }
+
+    public void handleFrame(String senderNodeId, RaftFrame frame) {
+        Peer peer = peers.computeIfAbsent(senderNodeId, Peer::new);
+        WitnessReport report = frame.witnessReport();
+        DiskPosition echo = report.echo();
+        if (echo != null && store.getDiskIdentity().hasLost(echo)) {
+            LOGGER.warn("Node {} has seen a later state of this disk, so it was rolled back or copied", senderNodeId);
+            store.getDiskIdentity().replaceStoreId();
+            listener.onRollback(
+                    echo.identity().incarnationId() != store.getIdentity().incarnationId());
+            store.writeNodeImage(() -> {});
+        }
+        store.getWitnesses().recordReport(senderNodeId, report);
+        peer.receivedNanos = loop.getNanoTime();
+        // Only a process that has just started requests a reply.
+        peer.hasAnnouncedStop &= !report.requestsReply();
+        if (report.requestsReply() || peer.receivedNanos - peer.sentNanos > REPLY_PERIOD_NANOS) {
+            sendFrame(peer);
+        }
+        for (Envelope envelope : frame.envelopes()) {
+            listener.onEnvelope(senderNodeId, envelope);
+        }
+    }
+
+    private int sendPendingFrames() {
+        int frameCount = 0;
+        for (Peer peer : pendingPeers) {
+            if (!peer.envelopes.isEmpty()) {
+                sendFrame(peer);
+                frameCount++;
+            }
+        }
+        pendingPeers.clear();
+        return frameCount;
+    }
+
+    private void sendFrame(Peer peer) {
+        WitnessReport report = store.getWitnesses()
+                .createReport(peer.nodeId, store.getDiskIdentity().findDurablePosition());
+        RaftFrame frame = new RaftFrame(report, peer.envelopes);
+        List<Envelope> copies = peer.bypass.recordFrame(peer.envelopes, peer.queuedBytes, loop.getNanoTime());
+        peer.envelopes = new ArrayList<>();
+        peer.queuedBytes = 0;
+        peer.hasRecentFrame = true;
+        peer.sentNanos = loop.getNanoTime();
+        transport.send(peer.nodeId, Transport.Lane.REPLICATION, frame);
+        if (!copies.isEmpty()) {
+            transport.send(peer.nodeId, Transport.Lane.INTERACTIVE, new RaftFrame(report, copies));
+        }
+    }
+}

@@ -1,0 +1,163 @@
+package io.orthant.server.replica.limits;
+
+import io.orthant.raft.Configuration;
+import io.orthant.raft.Leader;
+import io.orthant.raft.Member;
+import io.orthant.server.replica.protocol.ReplicaMessages.LimitReport;
+import io.orthant.server.replica.protocol.ReplicaMessages.TagClaimRequest;
+import io.orthant.server.replica.range.LocalReplica;
+import io.orthant.server.replica.range.RangeDescriptor;
+import io.orthant.server.replica.range.ReplicaTicks;
+import io.orthant.server.runtime.Environment;
+import io.orthant.server.transport.Transport;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
+
+/**
+ * Tells the other members of a node's ranges which of its limits it is near, and keeps their reports. A leader then refuses
+ * what one of them has no space for; a follower cannot, since every later entry of the range waits for the one that it drops.
+ */
+public final class LimitExchange {
+    private static final LimitReport UNLIMITED =
+            new LimitReport(false, 0, Long.MAX_VALUE, Long.MAX_VALUE, Long.MAX_VALUE, 1, null, false);
+
+    private static final int REPORT_TICKS = ReplicaTicks.TICKS_PER_SECOND / 2;
+
+    /** Ends a report whose revocation was lost, or whose sender has restarted. */
+    private static final int EXPIRY_TICKS = 6 * REPORT_TICKS;
+
+    /**
+     * See {@link LimitReport}.
+     *
+     * @param tagShareBytes the part of {@code freeTagBytes} that this leader may fill without a {@link TagClaim}
+     * @param usableTagBytes the part that it may fill now, given the claims
+     */
+    public record Limits(
+            boolean isDiskLow,
+            int producerUsagePercent,
+            long freeTagBytes,
+            long freeTagReferenceBytes,
+            long freeTagRecoveryBytes,
+            long tagShareBytes,
+            long usableTagBytes) {
+        Limits combineWith(Limits other) {
+            return new Limits(
+                    isDiskLow || other.isDiskLow,
+                    Math.max(producerUsagePercent, other.producerUsagePercent),
+                    Math.min(freeTagBytes, other.freeTagBytes),
+                    Math.min(freeTagReferenceBytes, other.freeTagReferenceBytes),
+                    Math.min(freeTagRecoveryBytes, other.freeTagRecoveryBytes),
+                    Math.min(tagShareBytes, other.tagShareBytes),
+                    Math.min(usableTagBytes, other.usableTagBytes));
+        }
+    }
+
+    private record ReceivedReport(LimitReport report, long tick) {}
+
+    private final MemoryBudget memory;
+    private final Map<String, ReceivedReport> reportsByNodeId = new HashMap<>();
+    private final TagClaim tagClaim = new TagClaim();
+    private final Set<String> claimRecipientNodeIds = new TreeSet<>();
+    private String ownNodeId = "";
+    private int leaderCount = 1;
+    private LimitReport sentReport = UNLIMITED;
+    private boolean wasNearLimit;
+    private long tickCount;
+
+    LimitExchange(MemoryBudget memory) {
+        this.memory = memory;
+    }
+
+    public void handleReport(String nodeId, LimitReport report) {
+        reportsByNodeId.put(nodeId, new ReceivedReport(report, tickCount));
+    }
+
+    public void tick(Environment environment, Transport transport, Collection<? extends LocalReplica> replicas) {
+        tickCount++;
+        reportsByNodeId.values().removeIf(received -> tickCount - received.tick() > EXPIRY_TICKS);
+        ownNodeId = environment.nodeId();
+        leaderCount = (int) replicas.stream()
+                .filter(replica -> replica.getDescriptor().getRangeId() != RangeDescriptor.SYSTEM_RANGE_ID)
+                .map(LocalReplica::getLeaderNodeId)
+                .filter(Objects::nonNull)
+                .distinct()
+                .count();
+        tagClaim.tick();
+        claimRecipientNodeIds.forEach(
+                nodeId -> transport.send(nodeId, Transport.Lane.INTERACTIVE, new TagClaimRequest()));
+        claimRecipientNodeIds.clear();
+        LimitReport own = createOwnReport();
+        boolean isNearLimit = own.isDiskLow()
+                || own.producerUsagePercent() >= ProducerBudget.NEW_PRODUCER_PERCENT
+                || own.tagClaimantNodeId() != null
+                || memory.getTagBudget().isHalfFull();
+        // Each of several leaders must know its share, also one that hosts none of the others' ranges.
+        boolean isReporting = isNearLimit || leaderCount > 1;
+        LimitReport report = isReporting ? own : UNLIMITED;
+        boolean hasUrgentChange = (isNearLimit || wasNearLimit)
+                ? !report.equals(sentReport)
+                : report.leaderCount() != sentReport.leaderCount();
+        wasNearLimit = isNearLimit;
+        if (hasUrgentChange || (isReporting && tickCount % REPORT_TICKS == 0)) {
+            sentReport = report;
+            replicas.stream()
+                    .flatMap(replica -> replica.getLatestConfiguration().members().stream())
+                    .map(Member::nodeId)
+                    .filter(nodeId -> !nodeId.equals(environment.nodeId()))
+                    .distinct()
+                    .forEach(nodeId -> transport.send(nodeId, Transport.Lane.INTERACTIVE, report));
+        }
+    }
+
+    /** Returns the strictest of the limits of this node and of the live members of {@code configuration}. */
+    public Limits combineReports(Configuration configuration, Leader leader) {
+        Limits combined = toLimits(createOwnReport());
+        for (Member member : configuration.members()) {
+            ReceivedReport received = reportsByNodeId.get(member.nodeId());
+            if (received != null && leader.isLive(member.replicaId())) {
+                combined = combined.combineWith(toLimits(received.report()));
+            }
+        }
+        return combined;
+    }
+
+    /** Asks the members for all of their free space for tag names. The caller repeats the call while it needs that. */
+    public void requestTagClaim(Configuration configuration) {
+        configuration.members().forEach(member -> claimRecipientNodeIds.add(member.nodeId()));
+    }
+
+    public void handleTagClaimRequest(String nodeId) {
+        tagClaim.handleRequest(nodeId);
+    }
+
+    private Limits toLimits(LimitReport report) {
+        long shareBytes = report.freeTagBytes() / Math.max(1, report.leaderCount());
+        boolean isClaimant = ownNodeId.equals(report.tagClaimantNodeId());
+        return new Limits(
+                report.isDiskLow(),
+                report.producerUsagePercent(),
+                report.freeTagBytes(),
+                report.freeTagReferenceBytes(),
+                report.freeTagRecoveryBytes(),
+                shareBytes,
+                report.tagClaimantNodeId() != null && !isClaimant
+                        ? 0
+                        : isClaimant && report.isTagClaimGranted() ? report.freeTagBytes() : shareBytes);
+    }
+
+    private LimitReport createOwnReport() {
+        return new LimitReport(
+                memory.isDiskLow(),
+                memory.getProducerBudget().getUsagePercent(),
+                memory.getTagBudget().getFreeBytes(),
+                memory.getTagBudget().getFreeReferenceBytes(),
+                memory.getTagBudget().getFreeRecoveryBytes(),
+                leaderCount,
+                tagClaim.getClaimantNodeId(),
+                tagClaim.isGranted());
+    }
+}

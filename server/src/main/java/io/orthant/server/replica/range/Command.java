@@ -1,0 +1,56 @@
+package io.orthant.server.replica.range;
+
+import java.util.List;
+import java.util.Map;
+
+/** The payload of a log entry. An entry with an empty payload only starts a term or changes the members. */
+public sealed interface Command {
+    List<Class<? extends Record>> TYPES = List.of(
+            ApplyWriteV1.class,
+            Split.class,
+            CompareDigests.class,
+            AdvanceClock.class,
+            ApplyWrite.class,
+            Reconcile.class);
+
+    /**
+     * @param elapsedMillis monotonic time since this leader's previous write, so no clock jump expires a producer
+     * @param maxProducerCount a range that remembers this many producers refuses the write of a new one
+     */
+    record ApplyWrite(Write write, long elapsedMillis, int maxProducerCount) implements Command {}
+
+    /** A write in a log of format version 1. Its replay must refuse what was refused then. */
+    record ApplyWriteV1(Write write, long elapsedMillis) {
+        public ApplyWrite toCommand() {
+            return new ApplyWrite(write, elapsedMillis, 100_000);
+        }
+    }
+
+    /** The IDs from {@code atId} on become a new range with the same replicas. */
+    record Split(long atId) implements Command {}
+
+    /** Each replica computes a digest of its content at this index and sends it to the others. */
+    record CompareDigests() implements Command {}
+
+    /** Lets producers and tags expire without a write; {@code elapsedMillis} is as in {@link ApplyWrite}. */
+    record AdvanceClock(long elapsedMillis) implements Command {}
+
+    /**
+     * Marks a recovery, and moves the range past the values that other nodes have derived from lost entries.
+     *
+     * @param acceptsDataLoss the range may lack entries, so it discards its staged replaces
+     * @param lostSplits ascending; empty except in logs of release 0.3.0
+     * @param operationId no node knows a higher ID of a save, replace or drop; 0 if that does not concern the range
+     * @param metadata for the system range, the newest copy that any node has; its version is {@code metadataVersion}
+     */
+    record Reconcile(
+            boolean acceptsDataLoss,
+            List<LostSplit> lostSplits,
+            long operationId,
+            long metadataVersion,
+            Map<String, String> metadata)
+            implements Command {}
+
+    /** @param createsRightHalf false if that half still has a replica, so that the range only gives up its IDs */
+    record LostSplit(long atId, boolean createsRightHalf) {}
+}

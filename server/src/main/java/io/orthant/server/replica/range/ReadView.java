@@ -1,0 +1,69 @@
+package io.orthant.server.replica.range;
+
+import io.orthant.bitmap.storage.RangeVersion;
+import io.orthant.bitmap.storage.TagSwitch;
+import io.orthant.server.replica.streams.StreamTable;
+import io.orthant.server.replica.tags.TagChange;
+import io.orthant.server.replica.tags.TagOperationRegistry;
+import io.orthant.server.replica.tags.TagVersions;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * One applied version of a range (I3). Its {@code data} is readable only in the task of the event loop that
+ * obtained it, unless that is retained or leased.
+ *
+ * @param leaderTerm the term that the replica leads, if it has applied an entry of that term; otherwise 0
+ * @param metadata empty except in the system range
+ * @param tagRegistry empty except in the first range
+ * @param clockMillis see {@link RangeImage}
+ */
+public record ReadView(
+        RangeDescriptor descriptor,
+        long appliedIndex,
+        long leaderTerm,
+        RangeVersion data,
+        Map<String, String> metadata,
+        TagVersions tagVersions,
+        TagOperationRegistry tagRegistry,
+        StreamTable streams,
+        long clockMillis) {
+
+    /**
+     * Returns this version as it would be after the switch of those of {@code committedIds} that are staged here. It copies
+     * their tags, so the event loop must not call it. The caller must release the data of the result.
+     */
+    public ReadView withCommitted(Collection<Long> committedIds) {
+        TagVersions versions = tagVersions;
+        List<TagSwitch> switches = new ArrayList<>();
+        for (TagChange change : tagVersions.staged()) {
+            if (committedIds.contains(change.operationId())) {
+                versions = versions.withSwitched(change);
+                switches.add(change.toSwitch());
+            }
+        }
+        RangeVersion switched = switches.isEmpty() ? data.retain() : data.withSwitchedTags(switches);
+        return new ReadView(
+                descriptor, appliedIndex, leaderTerm, switched, metadata, versions, tagRegistry, streams, clockMillis);
+    }
+
+    public ReadView withData(RangeVersion newData) {
+        return new ReadView(
+                descriptor,
+                appliedIndex,
+                leaderTerm,
+                newData,
+                metadata,
+                tagVersions,
+                tagRegistry,
+                streams,
+                clockMillis);
+    }
+
+    public ReadView withLeaderTerm(long term) {
+        return new ReadView(
+                descriptor, appliedIndex, term, data, metadata, tagVersions, tagRegistry, streams, clockMillis);
+    }
+}

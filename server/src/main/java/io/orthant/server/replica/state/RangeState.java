@@ -1,0 +1,407 @@
+package io.orthant.server.replica.state;
+
+import io.orthant.bitmap.IdInterval;
+import io.orthant.bitmap.evaluation.Evaluator;
+import io.orthant.bitmap.evaluation.Plan;
+import io.orthant.bitmap.expression.Expression;
+import io.orthant.bitmap.expression.ExpressionParser;
+import io.orthant.bitmap.ids.UpdateBatch;
+import io.orthant.bitmap.storage.KnownUsers;
+import io.orthant.bitmap.storage.RangeStore;
+import io.orthant.bitmap.storage.RangeVersion;
+import io.orthant.bitmap.storage.SuppressionList;
+import io.orthant.client.api.StreamSegment;
+import io.orthant.raft.Entry;
+import io.orthant.server.codec.RecordCodec;
+import io.orthant.server.replica.range.Command;
+import io.orthant.server.replica.range.ImageMetadata;
+import io.orthant.server.replica.range.Operation;
+import io.orthant.server.replica.range.Outcome;
+import io.orthant.server.replica.range.ProducerTable;
+import io.orthant.server.replica.range.RangeDescriptor;
+import io.orthant.server.replica.range.RangeImage;
+import io.orthant.server.replica.range.ReadView;
+import io.orthant.server.replica.range.RestoreFence;
+import io.orthant.server.replica.range.RestoreStep;
+import io.orthant.server.replica.range.TagImage;
+import io.orthant.server.replica.range.Write;
+import io.orthant.server.replica.streams.StreamTable;
+import io.orthant.server.replica.tags.TagOperationRegistry;
+import io.orthant.server.replica.tags.TagStep;
+import io.orthant.server.runtime.SlicedThread;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** The state machine of a range. One thread at a time uses it; its result depends only on the entries. */
+public final class RangeState {
+    /** What applying one entry produced. */
+    public sealed interface Result {
+        /** The operation defines the meaning of {@code count} and {@code payload}. */
+        record Completed(Outcome outcome, long count, byte @Nullable [] payload) implements Result {
+            Completed(Outcome outcome, long count) {
+                this(outcome, count, null);
+            }
+        }
+
+        record SplitOff(List<RangeState> rightHalves) implements Result {}
+
+        /** Its receiver must release {@code version}. */
+        record DigestDue(RangeVersion version, TagImage tags, StreamTable streams) implements Result {
+            public long computeDigest() {
+                return version.computeDigest(SlicedThread::yieldIfDue) + tags.computeDigest() + streams.computeDigest();
+            }
+        }
+    }
+
+    private static final RecordCodec COMMAND_CODEC = new RecordCodec(Command.TYPES);
+    private static final Result DONE = new Result.Completed(Outcome.DONE, 0);
+
+    private final ProducerTable producers;
+    private final WriteSampler writeSampler = new WriteSampler();
+    private final TagRegistrar registrar;
+    private RangeStore store;
+    private TagStager stager;
+    private RangeDescriptor descriptor;
+    private Map<String, String> metadata;
+    private StreamTable streams;
+    private TermHistory termHistory;
+    private long index;
+    private long term;
+
+    public RangeState(RangeImage image, RangeStore store) {
+        this.store = store;
+        producers = new ProducerTable(image.producers(), image.clockMillis());
+        descriptor = image.descriptor();
+        ImageMetadata imageMetadata = ImageMetadata.copyOf(image.metadata());
+        TagImage tags = imageMetadata.getTags();
+        stager = new TagStager(tags.versions(), store);
+        registrar = new TagRegistrar(tags.registry(), producers);
+        metadata = StreamTable.removeFrom(TermHistory.removeFrom(imageMetadata.getPlainEntries()));
+        streams = StreamTable.readFrom(imageMetadata.getPlainEntries());
+        termHistory = TermHistory.readFrom(imageMetadata.getPlainEntries());
+        index = image.index();
+        term = image.term();
+    }
+
+    public static byte[] encodeCommand(Command command) {
+        return COMMAND_CODEC.encode((Record) command);
+    }
+
+    public static @Nullable Command decodeCommand(Entry entry) {
+        if (entry.payload().length == 0) {
+            return null;
+        }
+        Object decoded = COMMAND_CODEC.decode(ByteBuffer.wrap(entry.payload()));
+        return decoded instanceof Command.ApplyWriteV1 write ? write.toCommand() : (Command) decoded;
+    }
+
+    /** Returns whether a command may take long or read files although it is small. */
+    public static boolean isExpensive(@Nullable Command command) {
+        if (!(command instanceof Command.ApplyWrite applyWrite)) {
+            return command instanceof Command.Reconcile reconcile && reconcile.acceptsDataLoss();
+        }
+        Operation operation = applyWrite.write().operation();
+        if (operation instanceof Operation.ChangeTags(TagStep step)) {
+            return !(step instanceof TagStep.RegistryStep);
+        }
+        byte[] batch = operation.findBatch();
+        return batch == null
+                ? operation instanceof Operation.SaveTag
+                : UpdateBatch.wrap(batch).getPairCount() > RangeStore.MAX_NON_BLOCKING_PAIR_COUNT;
+    }
+
+    public static boolean isUpdate(@Nullable Command command) {
+        return command instanceof Command.ApplyWrite applyWrite
+                && applyWrite.write().operation().isUpdate();
+    }
+
+    public RangeStore getStore() {
+        return store;
+    }
+
+    public ProducerTable getProducers() {
+        return producers;
+    }
+
+    public WriteSampler getWriteSampler() {
+        return writeSampler;
+    }
+
+    public ReadView createView() {
+        return new ReadView(
+                descriptor,
+                index,
+                0,
+                store.getVersion(),
+                metadata,
+                stager.getVersions(),
+                registrar.getRegistry(),
+                streams,
+                producers.getClockMillis());
+    }
+
+    /** Returns the image without files, which a checkpoint of the store adds. */
+    public RangeImage createImage() {
+        return createImage(descriptor);
+    }
+
+    public Result apply(Entry entry, @Nullable Command command) {
+        index++;
+        termHistory = termHistory.withEntry(index, term, entry.term());
+        term = entry.term();
+        if (entry.configuration() != null) {
+            descriptor = new RangeDescriptor(descriptor.interval(), entry.configuration());
+        }
+        if (command != null && ConversionClock.isPending(metadata)) {
+            recordConversionClock(entry);
+        }
+        return switch (command) {
+            case null -> DONE;
+            case Command.ApplyWrite applyWrite -> applyWrite(applyWrite);
+            case Command.Split(long atId) -> new Result.SplitOff(List.of(split(atId)));
+            case Command.Reconcile reconcile -> reconcile(reconcile);
+            case Command.AdvanceClock(long elapsedMillis) -> {
+                advanceClock(elapsedMillis);
+                yield DONE;
+            }
+            case Command.CompareDigests() ->
+                new Result.DigestDue(store.getVersion().retain(), createTagImage(descriptor), streams);
+        };
+    }
+
+    /** The only change that no entry causes; see {@code LeaderlessRecordExpiry}. */
+    public void expireCompletedDrops() {
+        stager.expireCompletedDrops();
+    }
+
+    private void recordConversionClock(Entry entry) {
+        Object decoded = COMMAND_CODEC.decode(ByteBuffer.wrap(entry.payload()));
+        if (decoded instanceof Command.ApplyWrite || decoded instanceof Command.AdvanceClock) {
+            // Separates the records of the two releases even if the leader has measured no time.
+            advanceClock(1);
+            metadata = ConversionClock.writeClock(metadata, producers.getClockMillis());
+        }
+    }
+
+    private void advanceClock(long elapsedMillis) {
+        long previousPeriod = producers.getClockMillis() / TagRecordExpiry.CHECK_PERIOD_MILLIS;
+        producers.advanceClock(elapsedMillis);
+        if (producers.getClockMillis() / TagRecordExpiry.CHECK_PERIOD_MILLIS > previousPeriod) {
+            metadata = stager.expireRecords(TagRecordExpiry.readFrom(metadata), producers.getClockMillis())
+                    .writeTo(metadata);
+        }
+    }
+
+    private Result applyWrite(Command.ApplyWrite command) {
+        Write write = command.write();
+        advanceClock(command.elapsedMillis());
+        store.setClockMillis(producers.getClockMillis());
+        // A split may have entered the log after the leader checked the bounds.
+        if (!write.interval().equals(descriptor.interval())) {
+            return new Result.Completed(Outcome.WRONG_RANGE, 0);
+        }
+        if (write.operation() instanceof Operation.Restore(long epoch, RestoreStep step)) {
+            return applyRestoreStep(epoch, step);
+        }
+        if (RestoreFence.isClosed(metadata)) {
+            return new Result.Completed(Outcome.FENCED, 0);
+        }
+        if (write.operation() instanceof Operation.ChangeTags change && !change.recordsProducer()) {
+            return applyTagStep(change.step());
+        }
+        if (write.operation() instanceof Operation.FindUnknownUsers(byte[] batch)) {
+            UpdateBatch unknown = KnownUsers.selectUnknownUsers(store.getVersion(), UpdateBatch.wrap(batch));
+            return new Result.Completed(Outcome.DONE, unknown.getPairCount(), unknown.getBytes());
+        }
+        if (write.operation() instanceof Operation.Ingest ingest) {
+            return applyIngest(ingest);
+        }
+        int order = producers.compareSequence(write.producerId(), write.sequence());
+        if (order < 0) {
+            return new Result.Completed(Outcome.STALE_SEQUENCE, 0);
+        }
+        if (!producers.recordSequence(write.producerId(), write.sequence(), command.maxProducerCount())) {
+            return new Result.Completed(Outcome.PRODUCER_LIMIT, 0);
+        }
+        // The retry of an aborted request repeats its sequence under a new operation ID.
+        if (write.operation() instanceof Operation.ChangeTags(TagStep.Stage stage)) {
+            return applyTagStep(stage);
+        }
+        long count = order == 0 ? producers.getCount(write) : applyOperation(write.operation());
+        if (count == 0) {
+            return DONE;
+        }
+        if (order > 0) {
+            producers.recordCount(write, count);
+        }
+        return new Result.Completed(Outcome.DONE, count);
+    }
+
+    private Result applyIngest(Operation.Ingest ingest) {
+        IdInterval interval = descriptor.interval();
+        byte[] batch = ingest.batch();
+        long count =
+                batch != null && streams.hasExpectedOffsets(ingest.changes().getFirst(), interval)
+                        ? applyOperation(new Operation.Update(batch))
+                        : 0;
+        streams = streams.withChanges(ingest.changes(), interval);
+        return new Result.Completed(
+                Outcome.DONE, count, StreamTable.encodeSegments(streams.listResults(ingest.changes(), interval)));
+    }
+
+    /** Applies a step whose repetition does no harm. */
+    private Result applyTagStep(TagStep step) {
+        return switch (step) {
+            case TagStep.RegistryStep registryStep ->
+                new Result.Completed(Outcome.DONE, registrar.applyStep(registryStep));
+            case TagStep.Stage stage -> new Result.Completed(Outcome.DONE, stager.stageOperation(stage));
+            case TagStep.Resolve resolve -> new Result.Completed(Outcome.DONE, stager.resolveOperation(resolve));
+            case TagStep.MeasureTargets measure -> stager.measureTargets(measure);
+            case TagStep.StageMembers _ -> throw new IllegalArgumentException(step + " needs deduplication");
+        };
+    }
+
+    /** Applies an operation that must take effect at most once, and returns its count. */
+    private long applyOperation(Operation operation) {
+        switch (operation) {
+            case Operation.Update(byte[] bytes) -> {
+                UpdateBatch batch = UpdateBatch.wrap(bytes);
+                writeSampler.recordBatch(batch);
+                return stager.applyUpdates(batch);
+            }
+            case Operation.ChangeTags(TagStep.StageMembers members) -> {
+                return stager.stageMembers(members);
+            }
+            case Operation.SaveTag(String tag, String expression) ->
+                store.saveTag(tag, Plan.compile(ExpressionParser.parse(expression)));
+            case Operation.Restore _, Operation.ChangeTags _, Operation.FindUnknownUsers _, Operation.Ingest _ ->
+                throw new IllegalArgumentException(operation + " is not deduplicated");
+            case Operation.PutMetadata put
+            when StreamTable.isCursorKey(put.key()) -> streams = streams.withCursor(put.key(), put.value());
+            case Operation.PutMetadata put -> {
+                SortedMap<String, String> changed = new TreeMap<>();
+                // This copy takes linear time for a sorted source.
+                changed.putAll(metadata);
+                changed.compute(put.key(), (_, _) -> put.value());
+                metadata = Collections.unmodifiableSortedMap(changed);
+            }
+        }
+        return 0;
+    }
+
+    private Result applyRestoreStep(long epoch, RestoreStep step) {
+        RestoreFence fence = RestoreFence.fromMetadata(metadata);
+        if (!fence.admitsStep(epoch, step)) {
+            return new Result.Completed(Outcome.STALE_SEQUENCE, 0);
+        }
+        if (step instanceof RestoreStep.Close && fence.isOpen() && hasData()) {
+            return new Result.Completed(Outcome.DONE, 1);
+        }
+        RestoreFence next = fence.applyStep(epoch, step);
+        if (fence.discardsData(next)) {
+            store.close();
+            store = RangeStore.create(store.getHeap(), descriptor.interval());
+            stager = new TagStager(stager.getVersions(), store);
+            streams = StreamTable.EMPTY;
+        }
+        if (step instanceof RestoreStep.Load(byte[] batch)) {
+            store.apply(UpdateBatch.wrap(batch));
+        }
+        if (step instanceof RestoreStep.LoadStreams(List<StreamSegment> segments)) {
+            streams = streams.withSegments(
+                    StreamTable.EMPTY.withSegments(segments).listSegments("", descriptor.interval()));
+        }
+        metadata = next.mergeInto(metadata);
+        if (!fence.isOpen() && next.isOpen()) {
+            metadata = RestoreFence.writeOpeningClock(metadata, producers.getClockMillis());
+        }
+        return DONE;
+    }
+
+    private boolean hasData() {
+        return !stager.getVersions().staged().isEmpty()
+                || !registrar.getRegistry().openOperations().isEmpty()
+                || streams.getStreamCount() > 0
+                || store.getVersion().hasTagWithPrefix("")
+                || countUsers(new Expression.All()) > 0
+                || SuppressionList.streamUsers(store.getVersion(), IdInterval.ALL)
+                        .findAny()
+                        .isPresent();
+    }
+
+    private long countUsers(Expression expression) {
+        return Evaluator.getForCurrentThread()
+                .count(Plan.compile(expression), store.getVersion(), descriptor.interval());
+    }
+
+    private Result reconcile(Command.Reconcile command) {
+        if (descriptor.interval().isEmpty()) {
+            metadata = ReconciliationKeys.adoptNewerMetadata(metadata, index, term, command);
+            return DONE;
+        }
+        long operationId =
+                descriptor.interval().contains(0) ? registrar.skipIds(command.operationId()) : command.operationId();
+        metadata = ReconciliationKeys.raiseOperationId(metadata, operationId);
+        metadata = ReconciliationKeys.setPreSplit(metadata, false);
+        metadata = RestoreFence.fromMetadata(metadata).interruptLoading().mergeInto(metadata);
+        if (command.acceptsDataLoss()) {
+            stager.discardReplacements();
+        }
+        List<RangeState> rightHalves = new ArrayList<>();
+        for (Command.LostSplit lost : command.lostSplits().reversed()) {
+            RangeState rightHalf = split(lost.atId());
+            if (lost.createsRightHalf()) {
+                rightHalves.addFirst(rightHalf);
+            } else {
+                rightHalf.store.close();
+            }
+        }
+        return new Result.SplitOff(rightHalves);
+    }
+
+    /** Returns the IDs from {@code atId} on as a pre-split replica's state, and keeps them too. */
+    public RangeState copyPreSplitHalf(long atId) {
+        IdInterval interval = new IdInterval(atId, descriptor.interval().lastId());
+        producers.markShared();
+        RangeState half = new RangeState(
+                createImage(new RangeDescriptor(interval, descriptor.configuration())), store.copyRightHalf(atId));
+        half.metadata = ReconciliationKeys.setPreSplit(half.metadata, true);
+        return half;
+    }
+
+    private RangeState split(long atId) {
+        IdInterval interval = descriptor.interval();
+        RangeDescriptor right =
+                new RangeDescriptor(new IdInterval(atId, interval.lastId()), descriptor.configuration());
+        descriptor = new RangeDescriptor(new IdInterval(interval.firstId(), atId - 1), descriptor.configuration());
+        writeSampler.clear();
+        producers.markShared();
+        RangeState rightHalf = new RangeState(createImage(right), store.splitOff(atId));
+        streams = streams.clipTo(descriptor.interval());
+        return rightHalf;
+    }
+
+    private RangeImage createImage(RangeDescriptor imageDescriptor) {
+        return new RangeImage(
+                index,
+                term,
+                imageDescriptor,
+                producers.getClockMillis(),
+                producers.getProducers(),
+                new ImageMetadata(
+                        termHistory.writeTo(streams.writeTo(metadata, imageDescriptor.interval())),
+                        createTagImage(imageDescriptor)),
+                List.of());
+    }
+
+    private TagImage createTagImage(RangeDescriptor imageDescriptor) {
+        boolean isFirstRange = imageDescriptor.interval().contains(0);
+        return new TagImage(stager.getVersions(), isFirstRange ? registrar.getRegistry() : TagOperationRegistry.EMPTY);
+    }
+}

@@ -1,0 +1,128 @@
+package io.orthant.server.replica.state;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.orthant.bitmap.IdInterval;
+import io.orthant.bitmap.expression.TagSet;
+import io.orthant.bitmap.ids.IdSet;
+import io.orthant.bitmap.ids.UpdateBatch;
+import io.orthant.bitmap.memory.NativeHeap;
+import io.orthant.bitmap.storage.RangeStore;
+import io.orthant.server.replica.store.CompactionPolicy;
+import io.orthant.server.replica.tags.TagOperation;
+import io.orthant.server.replica.tags.TagStep;
+import io.orthant.server.replica.tags.TagVersions;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class TagStagerTest {
+    private static final TagOperation SAVE = TagOperation.Save.parse("saved", "ALL");
+
+    private final RangeStore store = RangeStore.create(new NativeHeap(Long.MAX_VALUE), IdInterval.ALL);
+    private final TagStager stager = new TagStager(TagVersions.EMPTY, store);
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void replaceMakesARenumberingDueOnlyIfItHoldsTheIdOfADeletedUser(boolean deletesUser) {
+        stager.stageOperation(new TagStep.Stage(1, new TagOperation.Replace(TagSet.ofName("a"))));
+        stager.stageMembers(new TagStep.StageMembers(
+                1,
+                new UpdateBatch.Builder()
+                        .append(UpdateBatch.Kind.ADD, "a", IdSet.of(7))
+                        .build()
+                        .getBytes()));
+        if (deletesUser) {
+            stager.applyUpdates(new UpdateBatch.Builder()
+                    .append(UpdateBatch.Kind.DELETE_USERS, UpdateBatch.NO_TAG, IdSet.of(1L << 40))
+                    .build());
+        }
+        stager.resolveOperation(new TagStep.Resolve(1, true, 0));
+        assertThat(CompactionPolicy.gainsFromRenumbering(store)).isEqualTo(deletesUser);
+    }
+
+    @Test
+    void saveInALogOfFormat3SelectsEveryNameBetweenItsBounds() {
+        stager.applyUpdates(new UpdateBatch.Builder()
+                .append(UpdateBatch.Kind.ADD, "age:34-44", IdSet.of(1))
+                .append(UpdateBatch.Kind.ADD, "age:70", IdSet.of(2, 3))
+                .build());
+        TagSet sources = TagSet.ofPrefix("age");
+
+        applyOperation(1, new TagOperation.Save("refused", "ANY(age:25 TO ages:34)", sources, false));
+        applyOperation(2, new TagOperation.Save("old", "ANY(age:25 TO age:34)", sources, false));
+        applyOperation(3, TagOperation.Save.parse("new", "ANY(age:25 TO age:34)"));
+
+        assertThat(store.countPairs(TagSet.ofName("refused"))).isEqualTo(3);
+        assertThat(store.countPairs(TagSet.ofName("old"))).isZero();
+        assertThat(store.countPairs(TagSet.ofName("new"))).isEqualTo(1);
+    }
+
+    @Test
+    void saveMakesNoCompactionDue() {
+        applyOperation(1, SAVE);
+        assertThat(store.getVersion().hasTag("saved")).isTrue();
+        assertThat(store.hasUnsavedDrops()).isFalse();
+    }
+
+    @Test
+    void stagingThatArrivesAfterTheAbortIsIgnored() {
+        stager.resolveOperation(new TagStep.Resolve(1, false, 0));
+        stager.stageOperation(new TagStep.Stage(1, SAVE));
+        assertThat(stager.getVersions().staged()).isEmpty();
+    }
+
+    @Test
+    void dropDiscardsTheStagedCopyOfAnOperationWhoseResolutionWasLost() {
+        stager.stageOperation(new TagStep.Stage(1, SAVE));
+        applyOperation(2, new TagOperation.Drop(SAVE.targets()));
+        assertThat(store.getVersion().hasTag("saved")).isFalse();
+    }
+
+    @Test
+    void completedOperationKeepsNoStagedCopy() {
+        stager.stageOperation(new TagStep.Stage(1, SAVE));
+        applyOperation(2, new TagOperation.Drop(TagSet.ofName("other")));
+        assertThat(stager.getVersions().staged()).isEmpty();
+    }
+
+    @Test
+    void stepWithoutEffectRepliesNotApplied() {
+        TagOperation drop = new TagOperation.Drop(SAVE.targets());
+        assertThat(stager.resolveOperation(new TagStep.Resolve(1, true, 0))).isEqualTo(TagStep.NOT_APPLIED);
+        assertThat(stager.stageOperation(new TagStep.Stage(1, drop))).isEqualTo(TagStep.NOT_APPLIED);
+        assertThat(stager.stageMembers(new TagStep.StageMembers(2, new byte[0])))
+                .isEqualTo(TagStep.NOT_APPLIED);
+
+        assertThat(stager.stageOperation(new TagStep.Stage(4, drop))).isZero();
+        assertThat(stager.stageOperation(new TagStep.Stage(3, SAVE))).isEqualTo(TagStep.NOT_APPLIED);
+        assertThat(stager.stageOperation(new TagStep.Stage(4, TagOperation.Save.parse("other", "ALL"))))
+                .isEqualTo(TagStep.NOT_APPLIED);
+    }
+
+    @Test
+    void oldestRecordsAreDeletedAndTheirStepsStayIgnored() {
+        List<String> names = IntStream.range(0, TagVersions.MAX_RECORD_COUNT - 2)
+                .mapToObj(index -> "tag-" + index)
+                .toList();
+        applyOperation(1, SAVE);
+        applyOperation(2, new TagOperation.Drop(TagSet.ofName("saved")));
+        applyOperation(3, new TagOperation.Drop(new TagSet(names, List.of("prefix"))));
+        assertThat(stager.getVersions().getOperationId("saved")).isEqualTo(2);
+
+        applyOperation(4, new TagOperation.Drop(TagSet.ofName("other")));
+        assertThat(stager.getVersions().forgottenId()).isEqualTo(2);
+        assertThat(stager.getVersions().getOperationId("saved")).isZero();
+        assertThat(stager.getVersions().getOperationId("prefix-1")).isEqualTo(3);
+
+        applyOperation(1, SAVE);
+        assertThat(store.getVersion().hasTag("saved")).isFalse();
+    }
+
+    private void applyOperation(long operationId, TagOperation operation) {
+        stager.stageOperation(new TagStep.Stage(operationId, operation));
+        stager.resolveOperation(new TagStep.Resolve(operationId, true, operationId - 1));
+    }
+}
