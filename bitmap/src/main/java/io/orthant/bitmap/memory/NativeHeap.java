@@ -1,6 +1,7 @@
 package io.orthant.bitmap.memory;
 
 import io.orthant.bitmap.kernel.Memory;
+import io.orthant.bitmap.names.TagDictionary;
 import java.util.List;
 import java.util.function.LongConsumer;
 
@@ -16,12 +17,18 @@ public final class NativeHeap implements AutoCloseable {
     private static final long MIN_EXCESS_BYTES = 128 << 20;
 
     private final BlockAllocator allocator = new BlockAllocator();
+    private final TagDictionary tagDictionary = new TagDictionary();
     private volatile long budgetBytes;
     private volatile boolean isClosed;
 
     /** @param budgetBytes guides caching and eviction; an allocation beyond it succeeds */
     public NativeHeap(long budgetBytes) {
         this.budgetBytes = budgetBytes;
+    }
+
+    /** Returns the names of the tags whose members this heap holds. */
+    public TagDictionary getTagDictionary() {
+        return tagDictionary;
     }
 
     /** Returns a number in the block's header that its writer defines, such as a count of elements. */

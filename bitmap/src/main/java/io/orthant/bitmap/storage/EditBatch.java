@@ -1,0 +1,149 @@
+package io.orthant.bitmap.storage;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+
+/** The changes that one {@link PageWriter} made. Those of one tag are in the order in which they applied. Immutable. */
+public final class EditBatch {
+    /** The row became a member. */
+    public static final int ADD = 0;
+
+    /** The row ceased to be a member. */
+    public static final int REMOVE = 1;
+
+    /** An add to a cold tag, which may have changed nothing. */
+    public static final int UNCHECKED_ADD = 2;
+
+    public static final int UNCHECKED_REMOVE = 3;
+
+    /** The row's value changed. {@link #NO_VALUE} stands for no member. */
+    public static final int VALUE = 4;
+
+    /** Only the tag's add time or its existence flag changed. This kind and the later ones have no row. */
+    public static final int TOUCHED = 5;
+
+    /** The range got the tag, without members. Earlier edits of its ID belong to a dropped tag. */
+    public static final int CREATED = 6;
+
+    /** The members changed in a way that no edit describes. */
+    public static final int REPLACED = 7;
+
+    public static final int DROPPED = 8;
+
+    public static final long NO_VALUE = Long.MIN_VALUE;
+
+    private static final int KIND_BITS = 4;
+
+    /** This object, its arrays' headers, and its node in an {@link EditLog}. */
+    private static final int OVERHEAD_BYTES = 80;
+
+    private static final int NAME_OVERHEAD_BYTES = 24;
+
+    /** The names of the dropped tags, whose IDs may have been reused. */
+    final List<byte[]> droppedNames;
+
+    /** The tag ID, the kind and the row. A {@link #VALUE} has its index in {@link #valueEdits} in place of the row. */
+    private final long[] records;
+
+    /** The row, the old value and the new value of each {@link #VALUE}. */
+    private final long[] valueEdits;
+
+    private final long byteCount;
+
+    private EditBatch(long[] records, long[] valueEdits, List<byte[]> droppedNames) {
+        this.records = records;
+        this.valueEdits = valueEdits;
+        this.droppedNames = droppedNames;
+        long nameBytes = 0;
+        for (byte[] name : droppedNames) {
+            nameBytes += NAME_OVERHEAD_BYTES + name.length;
+        }
+        byteCount = OVERHEAD_BYTES + (long) (records.length + valueEdits.length) * Long.BYTES + nameBytes;
+    }
+
+    public int getEditCount() {
+        return records.length;
+    }
+
+    public int getTagId(int index) {
+        return (int) (records[index] >>> (Integer.SIZE + KIND_BITS));
+    }
+
+    public int getKind(int index) {
+        return (int) (records[index] >>> Integer.SIZE) & ((1 << KIND_BITS) - 1);
+    }
+
+    public int getRow(int index) {
+        return (int) (getKind(index) == VALUE ? valueEdits[(int) records[index]] : records[index]);
+    }
+
+    public long getOldValue(int index) {
+        return valueEdits[(int) records[index] + 1];
+    }
+
+    public long getNewValue(int index) {
+        return valueEdits[(int) records[index] + 2];
+    }
+
+    /** Returns the Java heap of this batch. */
+    public long getByteCount() {
+        return byteCount;
+    }
+
+    /** Collects the edits of one writer. */
+    static final class Builder {
+        private static final long[] NO_ELEMENTS = {};
+
+        private final List<byte[]> droppedNames = new ArrayList<>();
+        private long[] records = NO_ELEMENTS;
+        private long[] valueEdits = NO_ELEMENTS;
+        private int recordCount;
+        private int valueEditLength;
+
+        int getEditCount() {
+            return recordCount;
+        }
+
+        /** Makes room for {@code editCount} further edits. */
+        void reserveEdits(int editCount) {
+            if (recordCount + editCount > records.length) {
+                records = Arrays.copyOf(records, Math.max(recordCount + editCount, 2 * recordCount + 8));
+            }
+        }
+
+        void appendEdit(int kind, int tagId, int row) {
+            reserveEdits(1);
+            records[recordCount++] = (long) (tagId << KIND_BITS | kind) << Integer.SIZE | row;
+        }
+
+        void appendValue(int tagId, int row, long oldValue, long newValue) {
+            if (valueEditLength == valueEdits.length) {
+                valueEdits = Arrays.copyOf(valueEdits, 2 * valueEditLength + 24);
+            }
+            appendEdit(VALUE, tagId, valueEditLength);
+            valueEdits[valueEditLength++] = row;
+            valueEdits[valueEditLength++] = oldValue;
+            valueEdits[valueEditLength++] = newValue;
+        }
+
+        void appendDrop(int tagId, byte[] name) {
+            appendEdit(DROPPED, tagId, 0);
+            droppedNames.add(name);
+        }
+
+        /** Returns the collected edits, and forgets them. */
+        EditBatch takeBatch() {
+            EditBatch batch = new EditBatch(
+                    recordCount == records.length ? records : Arrays.copyOf(records, recordCount),
+                    valueEditLength == valueEdits.length ? valueEdits : Arrays.copyOf(valueEdits, valueEditLength),
+                    List.copyOf(droppedNames));
+            records = NO_ELEMENTS;
+            valueEdits = NO_ELEMENTS;
+            recordCount = 0;
+            valueEditLength = 0;
+            droppedNames.clear();
+            return batch;
+        }
+    }
+}
