@@ -6,34 +6,11 @@ import java.util.List;
 
 /** The changes that one {@link PageWriter} made. Those of one tag are in the order in which they applied. Immutable. */
 public final class EditBatch {
-    /** The row became a member. */
-    public static final int ADD = 0;
-
-    /** The row ceased to be a member. */
-    public static final int REMOVE = 1;
-
-    /** An add to a cold tag, which may have changed nothing. */
-    public static final int UNCHECKED_ADD = 2;
-
-    public static final int UNCHECKED_REMOVE = 3;
-
-    /** The row's value changed. {@link #NO_VALUE} stands for no member. */
-    public static final int VALUE = 4;
-
-    /** Only the tag's add time or its existence flag changed. This kind and the later ones have no row. */
-    public static final int TOUCHED = 5;
-
-    /** The range got the tag, without members. Earlier edits of its ID belong to a dropped tag. */
-    public static final int CREATED = 6;
-
-    /** The members changed in a way that no edit describes. */
-    public static final int REPLACED = 7;
-
-    public static final int DROPPED = 8;
-
+    /** The old or new value of a row that is no member. */
     public static final long NO_VALUE = Long.MIN_VALUE;
 
     private static final int KIND_BITS = 4;
+    private static final EditKind[] KINDS = EditKind.values();
 
     /** This object, its arrays' headers, and its node in an {@link EditLog}. */
     private static final int OVERHEAD_BYTES = 80;
@@ -43,10 +20,10 @@ public final class EditBatch {
     /** The names of the dropped tags, whose IDs may have been reused. */
     final List<byte[]> droppedNames;
 
-    /** The tag ID, the kind and the row. A {@link #VALUE} has its index in {@link #valueEdits} in place of the row. */
+    /** The tag ID, the kind and the row. A {@link EditKind#VALUE} has its index in {@link #valueEdits} in place of the row. */
     private final long[] records;
 
-    /** The row, the old value and the new value of each {@link #VALUE}. */
+    /** The row, the old value and the new value of each {@link EditKind#VALUE}. */
     private final long[] valueEdits;
 
     private final long byteCount;
@@ -70,12 +47,12 @@ public final class EditBatch {
         return (int) (records[index] >>> (Integer.SIZE + KIND_BITS));
     }
 
-    public int getKind(int index) {
-        return (int) (records[index] >>> Integer.SIZE) & ((1 << KIND_BITS) - 1);
+    public EditKind getKind(int index) {
+        return KINDS[(int) (records[index] >>> Integer.SIZE) & ((1 << KIND_BITS) - 1)];
     }
 
     public int getRow(int index) {
-        return (int) (getKind(index) == VALUE ? valueEdits[(int) records[index]] : records[index]);
+        return (int) (getKind(index) == EditKind.VALUE ? valueEdits[(int) records[index]] : records[index]);
     }
 
     public long getOldValue(int index) {
@@ -112,23 +89,24 @@ public final class EditBatch {
             }
         }
 
-        void appendEdit(int kind, int tagId, int row) {
+        @SuppressWarnings("EnumOrdinal")
+        void appendEdit(EditKind kind, int tagId, int row) {
             reserveEdits(1);
-            records[recordCount++] = (long) (tagId << KIND_BITS | kind) << Integer.SIZE | row;
+            records[recordCount++] = (long) (tagId << KIND_BITS | kind.ordinal()) << Integer.SIZE | row;
         }
 
         void appendValue(int tagId, int row, long oldValue, long newValue) {
             if (valueEditLength == valueEdits.length) {
                 valueEdits = Arrays.copyOf(valueEdits, 2 * valueEditLength + 24);
             }
-            appendEdit(VALUE, tagId, valueEditLength);
+            appendEdit(EditKind.VALUE, tagId, valueEditLength);
             valueEdits[valueEditLength++] = row;
             valueEdits[valueEditLength++] = oldValue;
             valueEdits[valueEditLength++] = newValue;
         }
 
         void appendDrop(int tagId, byte[] name) {
-            appendEdit(DROPPED, tagId, 0);
+            appendEdit(EditKind.DROPPED, tagId, 0);
             droppedNames.add(name);
         }
 
