@@ -27,10 +27,10 @@ import io.orthant.server.http.endpoint.TokenEndpoints;
 import io.orthant.server.http.endpoint.WriteEndpoints;
 import io.orthant.server.http.exchange.AccessControl;
 import io.orthant.server.http.exchange.ConnectionHandler;
-import io.orthant.server.http.exchange.Dispatcher;
 import io.orthant.server.http.exchange.Endpoint;
+import io.orthant.server.http.exchange.EndpointRouter;
 import io.orthant.server.http.exchange.HeaderMemory;
-import io.orthant.server.http.exchange.MemoryBudget;
+import io.orthant.server.http.exchange.RequestBodyBudget;
 import io.orthant.server.http.exchange.RequestRecorder;
 import io.orthant.server.runtime.Environment;
 import io.orthant.server.runtime.Sockets;
@@ -71,9 +71,9 @@ public final class HttpServer implements AutoCloseable {
 
     private final EventLoopGroup threads;
     private final Channel listener;
-    private final Dispatcher dispatcher;
+    private final EndpointRouter dispatcher;
 
-    private HttpServer(EventLoopGroup threads, Channel listener, Dispatcher dispatcher) {
+    private HttpServer(EventLoopGroup threads, Channel listener, EndpointRouter dispatcher) {
         this.threads = threads;
         this.listener = listener;
         this.dispatcher = dispatcher;
@@ -88,8 +88,8 @@ public final class HttpServer implements AutoCloseable {
             NodeServices services)
             throws IOException {
         security.checkBindAddress(options.bindAddress().getAddress());
-        MemoryBudget budget = new MemoryBudget(environment.heapBytes() / HEAP_DIVISOR);
-        Gauge.builder("orthant.http.reserved", budget, MemoryBudget::getReservedBytes)
+        RequestBodyBudget budget = new RequestBodyBudget(environment.heapBytes() / HEAP_DIVISOR);
+        Gauge.builder("orthant.http.reserved", budget, RequestBodyBudget::getReservedBytes)
                 .description("Memory that requests in progress hold")
                 .baseUnit("bytes")
                 .register(metrics);
@@ -102,7 +102,7 @@ public final class HttpServer implements AutoCloseable {
         }
         AccessControl accessControl = new AccessControl(services.tokens(), security.isEnabled(), options.bindAddress());
         AuditLog auditLog = new AuditLog(options.auditLogPath());
-        Dispatcher dispatcher = new Dispatcher(
+        EndpointRouter dispatcher = new EndpointRouter(
                 listEndpoints(services, metrics),
                 accessControl,
                 services.view()::getClusterId,
@@ -137,7 +137,7 @@ public final class HttpServer implements AutoCloseable {
     }
 
     static HttpServer listen(
-            InetSocketAddress address, @Nullable SslContext tls, Dispatcher dispatcher, MeterRegistry metrics)
+            InetSocketAddress address, @Nullable SslContext tls, EndpointRouter dispatcher, MeterRegistry metrics)
             throws IOException {
         EventLoopGroup threads = new MultiThreadIoEventLoopGroup(
                 Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, MAX_THREAD_COUNT),
@@ -177,7 +177,7 @@ public final class HttpServer implements AutoCloseable {
         threads.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
     }
 
-    static void addHttpHandlers(Channel channel, Dispatcher dispatcher, MemoryBudget headerBudget) {
+    static void addHttpHandlers(Channel channel, EndpointRouter dispatcher, RequestBodyBudget headerBudget) {
         HeaderMemory headerMemory = new HeaderMemory(
                 headerBudget,
                 ((InetSocketAddress) channel.remoteAddress()).getAddress().hashCode());
@@ -193,14 +193,14 @@ public final class HttpServer implements AutoCloseable {
 
     private static final class ConnectionInitializer extends ChannelInitializer<Channel> {
         private final @Nullable SslContext tls;
-        private final Dispatcher dispatcher;
+        private final EndpointRouter dispatcher;
         private final TrafficMeter trafficMeter;
         private final AtomicInteger connectionCount = new AtomicInteger();
         private final long heapBytes = Runtime.getRuntime().maxMemory();
         private final long maxConnectionCount = Math.min(MAX_CONNECTION_COUNT, heapBytes / HEAP_BYTES_PER_CONNECTION);
-        private final MemoryBudget headerBudget = new MemoryBudget(heapBytes / HEADER_HEAP_DIVISOR);
+        private final RequestBodyBudget headerBudget = new RequestBodyBudget(heapBytes / HEADER_HEAP_DIVISOR);
 
-        ConnectionInitializer(@Nullable SslContext tls, Dispatcher dispatcher, MeterRegistry metrics) {
+        ConnectionInitializer(@Nullable SslContext tls, EndpointRouter dispatcher, MeterRegistry metrics) {
             this.tls = tls;
             this.dispatcher = dispatcher;
             this.trafficMeter = new TrafficMeter(metrics);

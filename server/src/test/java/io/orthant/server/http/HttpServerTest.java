@@ -21,12 +21,12 @@ import io.orthant.client.OrthantException;
 import io.orthant.server.coordinator.read.export.ExportStream;
 import io.orthant.server.http.exchange.AccessControl;
 import io.orthant.server.http.exchange.ConnectionHandler;
-import io.orthant.server.http.exchange.Dispatcher;
 import io.orthant.server.http.exchange.Endpoint;
 import io.orthant.server.http.exchange.Endpoint.Execution;
 import io.orthant.server.http.exchange.Endpoint.Input;
+import io.orthant.server.http.exchange.EndpointRouter;
 import io.orthant.server.http.exchange.HeaderMemory;
-import io.orthant.server.http.exchange.MemoryBudget;
+import io.orthant.server.http.exchange.RequestBodyBudget;
 import io.orthant.server.http.exchange.RequestRecorder;
 import io.orthant.server.http.exchange.Response;
 import io.orthant.server.http.parameter.Fields;
@@ -76,14 +76,14 @@ class HttpServerTest {
     private static final int BLOCK_BYTES = 1 << 20;
     private static final String CLOSE = "Connection: close\r\n";
 
-    private final MemoryBudget budget = new MemoryBudget(BUDGET_BYTES);
+    private final RequestBodyBudget budget = new RequestBodyBudget(BUDGET_BYTES);
     private final CompletableFuture<Object> pendingResult = new CompletableFuture<>();
     private final CompletableFuture<InputStream> uploadBody = new CompletableFuture<>();
     private final FakeStream stream = new FakeStream();
     private volatile long clusterId = 0xabc;
     private AccessControl accessControl;
     private AuditLog auditLog;
-    private Dispatcher dispatcher;
+    private EndpointRouter dispatcher;
     private HttpServer server;
 
     @TempDir
@@ -115,7 +115,7 @@ class HttpServerTest {
         accessControl = new AccessControl(tokens, false, address);
         auditLog = new AuditLog(directory.resolve("audit.log"));
         RequestRecorder recorder = new RequestRecorder(auditLog, metrics, Duration.ofMinutes(1));
-        dispatcher = new Dispatcher(
+        dispatcher = new EndpointRouter(
                 endpoints,
                 accessControl,
                 () -> clusterId,
@@ -213,7 +213,7 @@ class HttpServerTest {
 
     @Test
     void chargesHeaderFieldsBeyondAnOrdinaryRequest() {
-        MemoryBudget headerBudget = new MemoryBudget(1 << 20);
+        RequestBodyBudget headerBudget = new RequestBodyBudget(1 << 20);
         String stalledHead = "POST /v1/echo HTTP/1.1\r\n" + "a:b\r\n".repeat(3200);
         List<EmbeddedChannel> channels = Stream.generate(() -> openChannel(headerBudget, stalledHead))
                 .limit(10)
@@ -577,7 +577,7 @@ class HttpServerTest {
         }
     }
 
-    private EmbeddedChannel openChannel(MemoryBudget headerBudget, String text) {
+    private EmbeddedChannel openChannel(RequestBodyBudget headerBudget, String text) {
         EmbeddedChannel channel = createEmbeddedChannel();
         HttpServer.addHttpHandlers(channel, dispatcher, headerBudget);
         channel.writeInbound(Unpooled.copiedBuffer(text, UTF_8));

@@ -32,7 +32,7 @@ public final class ConnectionHandler extends ChannelInboundHandlerAdapter {
     private static final Logger LOGGER = LoggerFactory.getLogger(ConnectionHandler.class);
 
     private final Channel channel;
-    private final Dispatcher dispatcher;
+    private final EndpointRouter dispatcher;
     private final HeaderMemory headerMemory;
     private final ArrayDeque<HttpObject> pendingMessages = new ArrayDeque<>();
     private @Nullable Exchange exchange;
@@ -40,7 +40,7 @@ public final class ConnectionHandler extends ChannelInboundHandlerAdapter {
     private long timeoutStartNanos;
     private boolean isProcessing;
 
-    public ConnectionHandler(Channel channel, Dispatcher dispatcher, HeaderMemory headerMemory) {
+    public ConnectionHandler(Channel channel, EndpointRouter dispatcher, HeaderMemory headerMemory) {
         this.channel = channel;
         this.dispatcher = dispatcher;
         this.headerMemory = headerMemory;

@@ -25,7 +25,7 @@ final class Exchange {
     private static final long MAX_BODY_BYTES_FOR_HEAP = Runtime.getRuntime().maxMemory() / 8;
 
     private final ConnectionHandler connection;
-    private final Dispatcher dispatcher;
+    private final EndpointRouter dispatcher;
     private final Request request;
     private final ResponseWriter writer;
     private final BodyBuffer body;
@@ -35,7 +35,7 @@ final class Exchange {
     private boolean isResponding;
     private boolean isResponseComplete;
 
-    Exchange(ConnectionHandler connection, Dispatcher dispatcher, Request request) {
+    Exchange(ConnectionHandler connection, EndpointRouter dispatcher, Request request) {
         this.connection = connection;
         this.dispatcher = dispatcher;
         this.request = request;

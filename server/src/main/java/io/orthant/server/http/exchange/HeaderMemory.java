@@ -25,13 +25,13 @@ public final class HeaderMemory implements HttpHeadersFactory {
         }
     }
 
-    private final MemoryBudget budget;
+    private final RequestBodyBudget budget;
     private final long clientId;
     private long usedBytes;
     private long reservedBytes;
     private boolean isClosed;
 
-    public HeaderMemory(MemoryBudget budget, long clientId) {
+    public HeaderMemory(RequestBodyBudget budget, long clientId) {
         this.budget = budget;
         this.clientId = clientId;
     }

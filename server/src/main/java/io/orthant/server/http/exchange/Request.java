@@ -27,7 +27,7 @@ public final class Request {
     private final HttpRequest head;
     private final InetSocketAddress clientAddress;
     private final EventLoop loop;
-    private final MemoryBudget budget;
+    private final RequestBodyBudget budget;
     private final long startNanos = System.nanoTime();
     private final Trace trace = new Trace(startNanos);
     private final CompletableFuture<@Nullable Void> disconnection = new CompletableFuture<>();
@@ -41,7 +41,7 @@ public final class Request {
     private boolean isReleased;
     private long reservedBytes;
 
-    Request(HttpRequest head, Channel channel, MemoryBudget budget) {
+    Request(HttpRequest head, Channel channel, RequestBodyBudget budget) {
         this.head = head;
         this.clientAddress = (InetSocketAddress) channel.remoteAddress();
         this.loop = channel.eventLoop();
@@ -140,7 +140,7 @@ public final class Request {
         }
     }
 
-    MemoryBudget getBudget() {
+    RequestBodyBudget getBudget() {
         return budget;
     }
 

@@ -36,7 +36,7 @@ final class ResponseWriter {
     private static final byte[] INVALID_TLS_RECORD = HexFormat.of().parseHex("1703030020" + "00".repeat(32));
 
     private final ConnectionHandler connection;
-    private final Dispatcher dispatcher;
+    private final EndpointRouter dispatcher;
     private final Request request;
     private final Runnable completionListener;
     private boolean isKeepAlive;
@@ -49,7 +49,8 @@ final class ResponseWriter {
     /** The block that completes the Content-Length. It waits for the stream's end, so that no failed stream looks complete. */
     private LastHttpContent lastContent = LastHttpContent.EMPTY_LAST_CONTENT;
 
-    ResponseWriter(ConnectionHandler connection, Dispatcher dispatcher, Request request, Runnable completionListener) {
+    ResponseWriter(
+            ConnectionHandler connection, EndpointRouter dispatcher, Request request, Runnable completionListener) {
         this.connection = connection;
         this.dispatcher = dispatcher;
         this.request = request;

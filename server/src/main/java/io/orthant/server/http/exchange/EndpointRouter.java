@@ -35,7 +35,7 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Finds a request's endpoint, and runs its handler on a thread that suits it. Shared by all connections. */
-public final class Dispatcher {
+public final class EndpointRouter {
     /** The scheme, the authority without user information, and the first slash of the path. */
     private static final Pattern ABSOLUTE_TARGET = Pattern.compile("(?i)https?://([\\w.~%:\\[\\]-]+)(?:/|(?=\\?)|$)");
 
@@ -43,7 +43,7 @@ public final class Dispatcher {
     private final AccessControl accessControl;
     private final ClusterGuard clusterGuard;
     private final RequestRecorder recorder;
-    private final MemoryBudget budget;
+    private final RequestBodyBudget budget;
     private final LongFunction<Executor> parsingExecutors;
     private final UnaryOperator<OrthantException> errorExplainer;
     private final AtomicInteger activeRequestCount = new AtomicInteger();
@@ -56,13 +56,13 @@ public final class Dispatcher {
             task -> Thread.ofPlatform().name("http-import").daemon().start(task);
 
     /** {@code parsingExecutors} returns, by client ID, the executor that parses the large bodies of inline endpoints. */
-    public Dispatcher(
+    public EndpointRouter(
             List<Endpoint> endpoints,
             AccessControl accessControl,
             LongSupplier clusterId,
             Supplier<List<Long>> previousClusterIds,
             RequestRecorder recorder,
-            MemoryBudget budget,
+            RequestBodyBudget budget,
             LongFunction<Executor> parsingExecutors,
             UnaryOperator<OrthantException> errorExplainer) {
         for (Endpoint endpoint : endpoints) {

@@ -10,7 +10,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 
 /** Bounds the bytes that a node holds for request bodies and large responses. Any thread may call it. */
-public final class MemoryBudget {
+public final class RequestBodyBudget {
     /** Stalled bodies may keep this fraction of the budget together, since their eviction would free little. */
     private static final int STALLED_SHARE_DIVISOR = 16;
 
@@ -18,7 +18,7 @@ public final class MemoryBudget {
     private final FairQuota quota;
     private final Set<BodyBuffer> arrivingBodies = ConcurrentHashMap.newKeySet();
 
-    public MemoryBudget(long limitBytes) {
+    public RequestBodyBudget(long limitBytes) {
         this.limitBytes = limitBytes;
         quota = new FairQuota(limitBytes);
     }
