@@ -1,5 +1,6 @@
 package io.orthant.bitmap.expression;
 
+import java.math.BigDecimal;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -13,7 +14,7 @@ public sealed interface Expression {
     /** The members of one tag; {@code name} is normalized. */
     record Tag(String name) implements TagTerm {}
 
-    /** One argument for each matching tag. It occurs only as a direct operand of {@link Or} or {@link AtLeast}. */
+    /** One argument for each matching tag. It occurs only as a direct operand of {@link Or}, {@link AtLeast} or a sum. */
     sealed interface TagMatcher extends TagTerm {
         /** Returns a text, possibly empty, with which every matching name starts. */
         String prefix();
@@ -45,6 +46,13 @@ public sealed interface Expression {
     record Sample(int fromBucket, int toBucket, String salt) implements Expression {
         /** A percentage has four decimals. */
         public static final int BUCKET_COUNT = 1_000_000;
+    }
+
+    /** The users who have {@code quantity}, and for whom it compares so with {@code constant}. Its children are the quantity's terms. */
+    record Comparison(Quantity quantity, Operator operator, BigDecimal constant) implements Expression {
+        public Comparison {
+            constant = constant.stripTrailingZeros();
+        }
     }
 
     /** All known users. */
@@ -85,6 +93,7 @@ public sealed interface Expression {
     default List<Expression> getChildren() {
         return switch (this) {
             case TagTerm _, Sample _, All _ -> List.of();
+            case Comparison comparison -> List.copyOf(comparison.quantity().terms());
             case Not not -> List.of(not.operand());
             case And and -> and.operands();
             case Or or -> or.operands();

@@ -1,5 +1,6 @@
 package io.orthant.bitmap.expression;
 
+import io.orthant.bitmap.Decimals;
 import io.orthant.bitmap.expression.Lexer.Kind;
 import java.math.BigDecimal;
 import java.util.ArrayList;
@@ -7,6 +8,7 @@ import java.util.List;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A recursive-descent parser. Only parentheses recurse, so {@link #MAX_DEPTH} bounds the stack.
@@ -19,7 +21,10 @@ import java.util.regex.Pattern;
  * primary  = name | ALL | "(" or ")" | ANY "(" argument {"," argument} ")"
  *          | AT_LEAST "(" integer "," argument {"," argument} ")"
  *          | SAMPLE "(" percentage "," percentage "," name ")"
- * argument = pattern | name TO name | or
+ *          | quantity ("&lt;" | "&lt;=" | "&gt;" | "&gt;=" | "==" | "!=") number
+ * argument = matcher | or
+ * quantity = name | SUM "(" (matcher | name) {"," (matcher | name)} ")"
+ * matcher  = pattern | name TO name
  * </pre>
  */
 public final class ExpressionParser {
@@ -44,7 +49,31 @@ public final class ExpressionParser {
      * @throws ExpressionException if it is malformed or past a limit
      */
     public static Expression parse(String text) {
+        Expression expression = parseWithComparisons(text);
+        if (hasComparison(expression)) {
+            throw new ExpressionException("comparisons are not supported yet", text, 0, false);
+        }
+        return expression;
+    }
+
+    static Expression parseWithComparisons(String text) {
         return new ExpressionParser(text, false).parseExpression();
+    }
+
+    private static boolean hasComparison(Expression expression) {
+        return expression instanceof Expression.Comparison
+                || expression.getChildren().stream().anyMatch(ExpressionParser::hasComparison);
+    }
+
+    /** Parses a tag or a {@code SUM(...)}, and throws like {@link #parse}. */
+    public static Quantity parseQuantity(String text) {
+        ExpressionParser parser = new ExpressionParser(text, false);
+        parser.lexer.readToken();
+        Quantity quantity = parser.isAtFunction("sum")
+                ? parser.parseSum()
+                : new Quantity(List.of(parser.parseTag("a tag or SUM(...)")), false);
+        parser.expectAfterOperand(Kind.END, "the end of the expression");
+        return quantity;
     }
 
     /** Parses a save in a log of format 3 or below, whose tag ranges have any bounds and take every name in between. */
@@ -112,10 +141,16 @@ public final class ExpressionParser {
 
     private Expression parsePrimary() {
         return switch (lexer.getKind()) {
-            case BARE_NAME, QUOTED_NAME ->
-                lexer.isWord("sample") && lexer.peekToken().getKind() == Kind.OPEN
-                        ? parseSample()
-                        : acceptOperand(new Expression.Tag(normalizeValue(TagNames::normalize)));
+            case BARE_NAME, QUOTED_NAME -> {
+                if (isAtFunction("sample")) {
+                    yield parseSample();
+                }
+                if (isAtFunction("sum")) {
+                    yield parseComparison(parseSum());
+                }
+                Expression.Tag tag = parseTag("a tag");
+                yield lexer.findOperator() == null ? tag : parseComparison(new Quantity(List.of(tag), false));
+            }
             case ALL -> acceptOperand(new Expression.All());
             case OPEN -> {
                 openParenthesis("");
@@ -136,10 +171,43 @@ public final class ExpressionParser {
             }
             case PATTERN ->
                 throw lexer.createError("the pattern " + lexer.describeToken()
-                        + " is allowed only as a whole argument of ANY(...) or AT_LEAST(k, ...)");
+                        + " is allowed only as a whole argument of ANY(...), AT_LEAST(k, ...) or SUM(...)");
             case AND, OR, XOR, BUT -> throw createMismatch("a tag", "; a tag named like a keyword needs quotes");
-            case NOT, CLOSE, COMMA, END -> throw createMismatch("a tag", "");
+            case NOT, CLOSE, COMMA, OPERATOR, END -> throw createMismatch("a tag", "");
         };
+    }
+
+    private Expression.Tag parseTag(String expected) {
+        if (!isAtName()) {
+            throw createMismatch(expected, "");
+        }
+        return acceptOperand(new Expression.Tag(normalizeValue(TagNames::normalize)));
+    }
+
+    private Quantity parseSum() {
+        lexer.readToken();
+        openParenthesis("SUM");
+        List<Expression.TagTerm> terms = new ArrayList<>();
+        do {
+            Expression.TagMatcher matcher = parseMatcher();
+            terms.add(matcher != null ? matcher : parseTag("a tag, a pattern or a tag range as an argument of SUM"));
+        } while (acceptToken(Kind.COMMA));
+        closeParenthesis("\",\" or \")\"");
+        return new Quantity(terms, true);
+    }
+
+    private Expression parseComparison(Quantity quantity) {
+        Operator operator = lexer.findOperator();
+        if (operator == null) {
+            throw createMismatch("one of <, <=, >, >=, == and != after SUM(...)", "");
+        }
+        lexer.skipOperator(operator);
+        if (lexer.getKind() != Kind.BARE_NAME || !Decimals.isNumber(lexer.getValue())) {
+            throw createMismatch("a number such as 42 or -19.99 after " + operator.getSymbol(), "");
+        }
+        BigDecimal constant = new BigDecimal(lexer.getValue());
+        lexer.readToken();
+        return new Expression.Comparison(quantity, operator, constant);
     }
 
     private int parseThreshold() {
@@ -161,18 +229,20 @@ public final class ExpressionParser {
     private List<Expression> parseArguments() {
         List<Expression> arguments = new ArrayList<>();
         do {
-            arguments.add(parseArgument());
+            Expression matcher = parseMatcher();
+            arguments.add(matcher != null ? matcher : parseOr());
         } while (acceptToken(Kind.COMMA));
         closeParenthesis("\",\" or \")\"");
         return arguments;
     }
 
-    private Expression parseArgument() {
+    /** Returns null, and reads nothing, unless a pattern or a tag range follows. */
+    private Expression.@Nullable TagMatcher parseMatcher() {
         if (lexer.getKind() == Kind.PATTERN) {
             return acceptOperand(new Expression.Pattern(normalizeValue(TagNames::normalizePrefix)));
         }
         if (!isAtName() || !lexer.peekToken().isWord("to")) {
-            return parseOr();
+            return null;
         }
         String first = normalizeValue(TagNames::normalize);
         lexer.readToken();
@@ -227,6 +297,10 @@ public final class ExpressionParser {
         }
     }
 
+    private boolean isAtFunction(String name) {
+        return lexer.isWord(name) && lexer.peekToken().getKind() == Kind.OPEN;
+    }
+
     private boolean isAtName() {
         return lexer.getKind() == Kind.BARE_NAME || lexer.getKind() == Kind.QUOTED_NAME;
     }
@@ -239,7 +313,7 @@ public final class ExpressionParser {
         }
     }
 
-    private Expression acceptOperand(Expression operand) {
+    private <T extends Expression> T acceptOperand(T operand) {
         if (++operandCount > MAX_OPERANDS) {
             throw lexer.createLimitError("the expression has more than " + MAX_OPERANDS + " operands");
         }
@@ -265,10 +339,15 @@ public final class ExpressionParser {
     private void expectAfterOperand(Kind kind, String expected) {
         if (!acceptToken(kind)) {
             String hint = switch (lexer.getKind()) {
-                case BARE_NAME ->
-                    lexer.isWord("to")
-                            ? "; first TO last is allowed only as a whole argument of ANY(...) or AT_LEAST(k, ...), and a tag name with spaces needs quotes"
+                case BARE_NAME -> {
+                    if (lexer.isWord("to")) {
+                        yield "; first TO last is allowed only as a whole argument of ANY(...), AT_LEAST(k, ...) or SUM(...), and a tag name with spaces needs quotes";
+                    }
+                    yield lexer.getValue().startsWith("=")
+                            ? "; write an equality as tag == 42, and a tag name with spaces needs quotes"
                             : "; a tag name with spaces needs quotes";
+                }
+                case OPERATOR -> "; only a tag or SUM(...) can be compared, as in age >= 25 AND age <= 34";
                 case NOT -> "; write AND NOT or BUT NOT";
                 default -> "";
             };

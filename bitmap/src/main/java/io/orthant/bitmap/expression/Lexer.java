@@ -21,12 +21,16 @@ final class Lexer {
         OPEN,
         CLOSE,
         COMMA,
+        /** A comparison operator other than {@code ==}, which is a name except after an operand. */
+        OPERATOR,
         END
     }
 
     // Word processors and locales pair these in every way, so any member of a family closes a typographic quote.
     private static final String DOUBLE_QUOTES = "\"“”„‟«»";
     private static final String SINGLE_QUOTES = "'‘’‚‛‹›";
+
+    private static final Operator[] OPERATORS = Operator.values();
 
     private final String text;
     private int tokenStart;
@@ -60,6 +64,23 @@ final class Lexer {
         return next;
     }
 
+    /** Returns the comparison operator with which the current token starts, or null. Call it only where no name could stand. */
+    @Nullable
+    Operator findOperator() {
+        for (Operator operator : OPERATORS) {
+            if (text.startsWith(operator.getSymbol(), tokenStart)) {
+                return operator;
+            }
+        }
+        return null;
+    }
+
+    /** Reads the token that follows the {@code operator} with which the current one starts. */
+    void skipOperator(Operator operator) {
+        index = tokenStart + operator.getSymbol().length();
+        readToken();
+    }
+
     /** Returns the current token for an error message. */
     String describeToken() {
         if (kind == Kind.END) {
@@ -91,13 +112,20 @@ final class Lexer {
             index++;
             return;
         }
+        Operator operator = isBareCharacter(first) ? null : findOperator();
+        if (operator != null) {
+            kind = Kind.OPERATOR;
+            index += operator.getSymbol().length();
+            return;
+        }
         if (first == '*' || isBareCharacter(first)) {
             readBareName();
         } else if (isQuote(first)) {
             readQuotedName((char) first);
         } else {
-            throw createError("unexpected character " + TagNames.describe(Character.toString(first))
-                    + "; the operators are AND, OR, XOR and NOT, and a tag name with this character needs quotes");
+            throw createError(
+                    "unexpected character " + TagNames.describe(Character.toString(first))
+                            + "; the operators are AND, OR, XOR, NOT, <, <=, >, >=, == and !=, and a tag name with this character needs quotes");
         }
         if (index < text.length() && text.charAt(index) == '*') {
             index++;

@@ -13,6 +13,9 @@ import org.jspecify.annotations.Nullable;
  * <p>The encoding is a byte with the version and flags, and the pair count, then for each update its kind, its UTF-8 tag name and its {@link
  * IdSet} blocks, the last two prefixed by their length. Names are inline instead of in a table: a range's share of a
  * scattered request rarely repeats a tag, and {@link #partition} can then copy bytes without renumbering.
+ *
+ * <p>Some kinds end with an <em>argument</em>, which is also prefixed by its length: {@link PackedValues} for {@code PUT} and {@code
+ * INCREMENT}, and one byte with the prefix's length minus one for {@code ASSIGN}.
  */
 public final class UpdateBatch {
     /** The ordinals are part of the encoding. */
@@ -32,10 +35,35 @@ public final class UpdateBatch {
         /** Like {@code DELETE_USERS}, and makes every later addition omit these IDs. Has no tag. */
         SUPPRESS_USERS,
         /** Lets later additions include these IDs again. Has no tag. */
-        UNSUPPRESS_USERS;
+        UNSUPPRESS_USERS,
+        /** Like {@code ADD}, and sets each member's value. */
+        PUT,
+        /** Like {@code ADD}, and adds to each member's value, from 0 for a new one. A pair whose value would overflow stays as it is. */
+        INCREMENT,
+        /** Like {@code ADD}, and removes the IDs from the other tags that start with a prefix of the tag's name. */
+        ASSIGN,
+        /** Removes IDs from every tag with a prefix, which takes the place of the tag's name. */
+        UNASSIGN;
+
+        /** Returns whether the kind adds its IDs to its tag, and makes the tag known even with no IDs. */
+        public boolean addsMembers() {
+            return this == ADD || hasArgument();
+        }
 
         public boolean addsUsers() {
-            return this == ADD || this == ADD_KNOWN_USERS;
+            return addsMembers() || this == ADD_KNOWN_USERS;
+        }
+
+        public boolean hasValues() {
+            return this == PUT || this == INCREMENT;
+        }
+
+        public boolean hasPrefix() {
+            return this == ASSIGN || this == UNASSIGN;
+        }
+
+        private boolean hasArgument() {
+            return hasValues() || this == ASSIGN;
         }
 
         public boolean deletesUsers() {
@@ -130,10 +158,15 @@ public final class UpdateBatch {
     public void checkStructure(IdInterval bounds) {
         try {
             for (Cursor cursor = openCursor(); cursor.next(); ) {
-                if (cursor.tagLength < 0 || cursor.end < cursor.idsOffset || cursor.end > bytes.length) {
+                if (cursor.tagLength < 0
+                        || cursor.idsEnd < cursor.idsOffset
+                        || cursor.end < cursor.argumentOffset
+                        || cursor.end > bytes.length) {
                     throw new IllegalArgumentException("invalid length in the update at offset " + cursor.offset);
                 }
-                cursor.getIds().checkBlocks(bounds);
+                if (!cursor.hasValidArgument(cursor.getIds().checkBlocks(bounds))) {
+                    throw new IllegalArgumentException("invalid argument in the update at offset " + cursor.offset);
+                }
             }
         } catch (IndexOutOfBoundsException e) {
             throw new IllegalArgumentException("malformed update batch of " + bytes.length + " bytes", e);
@@ -142,7 +175,7 @@ public final class UpdateBatch {
 
     /**
      * Cuts the batch in one pass, keeping the order of its updates. {@code CLEAR} and {@code DROP} go to every part, and an
-     * {@code ADD} without IDs goes to the first.
+     * addition without IDs goes to the first.
      *
      * @param firstIds ascending multiples of 65,536: part {@code i} ends before {@code firstIds[i + 1]}, and the first
      *     part also takes any ID below {@code firstIds[0]}
@@ -155,13 +188,13 @@ public final class UpdateBatch {
             return batches;
         }
         @Nullable Builder[] builders = new Builder[firstIds.length];
-        new Partitioner(firstIds, (index, update, idsOffset, idsEnd, idCount) -> {
+        new Partitioner(firstIds, (index, update, idsOffset, idsEnd, firstRank, idCount) -> {
                     Builder builder = builders[index];
                     if (builder == null) {
                         builder = new Builder(HEADER_BYTES + bytes.length / firstIds.length);
                         builders[index] = builder;
                     }
-                    builder.copyUpdate(update, idsOffset, idsEnd, idCount);
+                    builder.copyUpdate(update, idsOffset, idsEnd, firstRank, idCount);
                 })
                 .distributeUpdates(openCursor());
         for (int index = 0; index < batches.length; index++) {
@@ -176,15 +209,18 @@ public final class UpdateBatch {
         long[] byteCounts = new long[firstIds.length];
         new Partitioner(
                         firstIds,
-                        (index, update, idsOffset, idsEnd, _) ->
-                                byteCounts[index] += (long) update.idsOffset - update.offset + idsEnd - idsOffset)
+                        (index, update, idsOffset, idsEnd, _, idCount) -> byteCounts[index] += (long) update.idsOffset
+                                - update.offset
+                                + idsEnd
+                                - idsOffset
+                                + update.measureArgument(idCount))
                 .distributeUpdates(openCursor());
         return byteCounts;
     }
 
     private interface PartSink {
-        /** Takes the blocks of {@code update} from {@code idsOffset} to {@code idsEnd} for the part at {@code index}. */
-        void acceptUpdate(int index, Cursor update, int idsOffset, int idsEnd, long idCount);
+        /** Takes the blocks of {@code update} from {@code idsOffset} to {@code idsEnd} for the part at {@code index}. {@code firstRank} IDs precede them. */
+        void acceptUpdate(int index, Cursor update, int idsOffset, int idsEnd, long firstRank, long idCount);
     }
 
     private static final class Partitioner {
@@ -206,11 +242,12 @@ public final class UpdateBatch {
             IdSet.Cursor ids = update.getIds();
             boolean hasChunk = ids.next();
             if (!hasChunk) {
-                int partCount = update.kind.affectsEveryRange() ? firstIds.length : update.kind == Kind.ADD ? 1 : 0;
+                int partCount = update.kind.affectsEveryRange() ? firstIds.length : update.kind.addsMembers() ? 1 : 0;
                 for (int index = 0; index < partCount; index++) {
-                    sink.acceptUpdate(index, update, 0, 0, 0);
+                    sink.acceptUpdate(index, update, 0, 0, 0, 0);
                 }
             }
+            long firstRank = 0;
             while (hasChunk) {
                 int index = findPartIndex(ids.getBaseId());
                 long lastId = index + 1 < firstIds.length ? firstIds[index + 1] - 1 : Long.MAX_VALUE;
@@ -222,7 +259,8 @@ public final class UpdateBatch {
                     pairCount += ids.getCardinality();
                     hasChunk = ids.next();
                 } while (hasChunk && ids.getBaseId() <= lastId);
-                sink.acceptUpdate(index, update, offset, end, pairCount);
+                sink.acceptUpdate(index, update, offset, end, firstRank, pairCount);
+                firstRank += pairCount;
             }
         }
 
@@ -237,7 +275,7 @@ public final class UpdateBatch {
         }
     }
 
-    /** Iterates over the updates in order. Only {@link #getTag()} allocates. */
+    /** Iterates over the updates in order. Only the methods that return text allocate. */
     public static final class Cursor {
         private final byte[] bytes;
         private final IdSet.Cursor ids = new IdSet.Cursor();
@@ -246,6 +284,8 @@ public final class UpdateBatch {
         private int tagOffset;
         private int tagLength;
         private int idsOffset;
+        private int idsEnd;
+        private int argumentOffset;
         private int end = HEADER_BYTES;
 
         private Cursor(byte[] bytes) {
@@ -264,7 +304,15 @@ public final class UpdateBatch {
             int idsLength =
                     (int) ids.reset(bytes, tagOffset + tagLength, bytes.length).readVarint();
             idsOffset = ids.getPosition();
-            end = idsOffset + idsLength;
+            idsEnd = idsOffset + idsLength;
+            argumentOffset = idsEnd;
+            end = idsEnd;
+            if (kind.hasArgument()) {
+                int argumentLength =
+                        (int) ids.reset(bytes, idsEnd, bytes.length).readVarint();
+                argumentOffset = ids.getPosition();
+                end = argumentOffset + argumentLength;
+            }
             return true;
         }
 
@@ -287,7 +335,39 @@ public final class UpdateBatch {
 
         /** Returns a shared cursor, rewound to before the update's first chunk and valid until {@link #next()}. */
         public IdSet.Cursor getIds() {
-            return ids.reset(bytes, idsOffset, end);
+            return ids.reset(bytes, idsOffset, idsEnd);
+        }
+
+        /** Returns the millionths of the ID that has {@code rank} others before it, in a kind that {@link Kind#hasValues}. */
+        public long getValue(int rank) {
+            return PackedValues.getValue(bytes, argumentOffset, rank);
+        }
+
+        /** Returns the bytes of the name that are the prefix, in a kind that {@link Kind#hasPrefix}. */
+        public int getPrefixLength() {
+            return kind == Kind.ASSIGN ? Byte.toUnsignedInt(bytes[argumentOffset]) + 1 : tagLength;
+        }
+
+        public String getPrefix() {
+            return new String(bytes, tagOffset, getPrefixLength(), UTF_8);
+        }
+
+        private boolean hasValidArgument(long idCount) {
+            if (kind.hasValues()) {
+                return PackedValues.isValid(bytes, argumentOffset, end - argumentOffset, idCount);
+            }
+            return switch (kind) {
+                case ASSIGN -> end == argumentOffset + 1 && getPrefixLength() <= tagLength;
+                case UNASSIGN -> tagLength > 0;
+                default -> true;
+            };
+        }
+
+        /** Returns an upper bound of the bytes of the argument for {@code idCount} of the IDs. */
+        private long measureArgument(long idCount) {
+            return kind.hasValues()
+                    ? argumentOffset - idsEnd + PackedValues.measureValues(bytes, argumentOffset, idCount)
+                    : end - idsEnd;
         }
     }
 
@@ -338,11 +418,53 @@ public final class UpdateBatch {
             return this;
         }
 
-        /** Appends the kind and tag of {@code update} with other IDs, and resets {@code ids}. */
+        /** Appends a kind that {@link Kind#hasValues}. */
+        public Builder appendValues(Kind kind, String tag, IdValues pairs) {
+            if (!kind.hasValues()) {
+                throw new IllegalArgumentException("kind " + kind + " has no values");
+            }
+            IdSet ids = pairs.getIds();
+            writeHead(kind, tag.getBytes(UTF_8));
+            writeIds(ids.toBytes(), 0, ids.getByteCount(), ids.getCardinality());
+            PackedValues.writeValues(sink, pairs.getValues(), (int) ids.getCardinality());
+            return this;
+        }
+
+        /** Appends an {@code ASSIGN}, or an {@code UNASSIGN} if {@code tag} is null. */
+        public Builder appendAssignment(String prefix, @Nullable String tag, IdSet ids) {
+            if (prefix.isEmpty() || (tag != null && !tag.startsWith(prefix))) {
+                throw new IllegalArgumentException(
+                        "prefix '" + prefix + "' is empty or does not start tag '" + tag + "'");
+            }
+            if (tag == null) {
+                return append(Kind.UNASSIGN, prefix, ids);
+            }
+            writeHead(Kind.ASSIGN, tag.getBytes(UTF_8));
+            writeIds(ids.toBytes(), 0, ids.getByteCount(), ids.getCardinality());
+            sink.writeVarint(1);
+            sink.writeByte(prefix.getBytes(UTF_8).length - 1);
+            return this;
+        }
+
+        /** Appends a copy of {@code update}. */
+        public Builder appendUpdate(Cursor update) {
+            long idCount = 0;
+            for (IdSet.Cursor chunk = update.getIds(); chunk.next(); ) {
+                idCount += chunk.getCardinality();
+            }
+            copyUpdate(update, update.idsOffset, update.idsEnd, 0, idCount);
+            return this;
+        }
+
+        /** Appends {@code update}, which has no values, with other IDs, and resets {@code ids}. */
         public Builder appendWithIds(Cursor update, IdSet.Builder ids) {
+            if (update.kind.hasValues()) {
+                throw new IllegalArgumentException("kind " + update.kind + " needs a value for each ID");
+            }
             ByteSink blocks = ids.finishBlocks();
             copyKindAndTag(update);
             writeIds(blocks.getArray(), 0, blocks.getSize(), ids.getCardinality());
+            copyArgument(update);
             ids.reset();
             return this;
         }
@@ -380,14 +502,23 @@ public final class UpdateBatch {
             return new UpdateBatch(bytes);
         }
 
-        private void copyUpdate(Cursor update, int idsOffset, int idsEnd, long idCount) {
-            if (idsOffset == update.idsOffset && idsEnd == update.end) {
+        private void copyUpdate(Cursor update, int idsOffset, int idsEnd, long firstRank, long idCount) {
+            if (idsOffset == update.idsOffset && idsEnd == update.idsEnd) {
                 sink.writeBytes(update.bytes, update.offset, update.end - update.offset);
                 pairCount += idCount;
             } else {
                 copyKindAndTag(update);
                 writeIds(update.bytes, idsOffset, idsEnd - idsOffset, idCount);
+                if (update.kind.hasValues()) {
+                    PackedValues.copyValues(sink, update.bytes, update.argumentOffset, (int) firstRank, (int) idCount);
+                } else {
+                    copyArgument(update);
+                }
             }
+        }
+
+        private void copyArgument(Cursor update) {
+            sink.writeBytes(update.bytes, update.idsEnd, update.end - update.idsEnd);
         }
 
         private void copyKindAndTag(Cursor update) {
@@ -400,6 +531,13 @@ public final class UpdateBatch {
         }
 
         private void writeKindAndTag(Kind kind, byte[] utf8Tag) {
+            if (kind.hasArgument()) {
+                throw new IllegalArgumentException("kind " + kind + " needs values or a prefix");
+            }
+            writeHead(kind, utf8Tag);
+        }
+
+        private void writeHead(Kind kind, byte[] utf8Tag) {
             sink.writeByte(kind.ordinal());
             sink.writeVarint(utf8Tag.length);
             sink.writeBytes(utf8Tag, 0, utf8Tag.length);

@@ -161,7 +161,8 @@ final class RandomRange {
             case Expression.Xor _ -> combine(new BitSet(), operands, BitSet::xor);
             case Expression.AtLeast atLeast -> selectAtLeast(atLeast.threshold(), operands);
             case Expression.Sample sample -> selectSample(sample);
-            case Expression.TagMatcher _ -> throw new IllegalArgumentException("a pattern is not an expression");
+            case Expression.TagMatcher _, Expression.Comparison _ ->
+                throw new IllegalArgumentException("the model cannot evaluate " + expression);
         };
     }
 

@@ -185,7 +185,7 @@ class ExpressionParserTest {
                 .map(ExpressionParserTest::format)
                 .toList();
         return switch (expression) {
-            case Expression.TagRange _, Expression.Sample _ ->
+            case Expression.TagRange _, Expression.Sample _, Expression.Comparison _ ->
                 throw new IllegalArgumentException("cannot format " + expression);
             case Tag tag -> TagNames.quote(tag.name());
             case Pattern pattern -> TagNames.quote(pattern.prefix()) + "*";

@@ -3,6 +3,7 @@ package io.orthant.bitmap.ids;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
+import io.orthant.bitmap.Decimals;
 import io.orthant.bitmap.IdInterval;
 import io.orthant.bitmap.ids.UpdateBatch.Kind;
 import java.util.ArrayList;
@@ -13,11 +14,36 @@ import java.util.stream.LongStream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 class UpdateBatchTest {
     private static final long[] BOUNDS = {1L << 16, 2L << 16, 10L << 16, 1L << 32, 1L << 40, 1L << 62};
 
-    private record Update(Kind kind, String tag, IdSet ids) {}
+    private record Update(Kind kind, String tag, IdSet ids, List<Long> values, String prefix) {
+        /** Derives the values from the IDs, and the prefix from the tag. */
+        Update(Kind kind, String tag, IdSet ids) {
+            this(
+                    kind,
+                    tag,
+                    ids,
+                    kind.hasValues()
+                            ? Arrays.stream(computeValues(tag, ids.toArray()))
+                                    .boxed()
+                                    .toList()
+                            : List.of(),
+                    kind == Kind.ASSIGN ? tag.substring(tag.length() / 2) : kind == Kind.UNASSIGN ? tag : "");
+        }
+    }
+
+    /** The length of {@code tag} selects the width and the decimal places. */
+    private static long[] computeValues(String tag, long[] ids) {
+        long unit = Decimals.getUnit(tag.length() % 7);
+        long limit = Math.min(1L << (tag.length() % 4 * 16 + 7), Decimals.MAX_VALUE / unit);
+        return Arrays.stream(ids)
+                .map(id -> id * 0x9E3779B97F4A7C15L % limit * unit)
+                .toArray();
+    }
 
     @Property(tries = 60)
     void partitionGivesEachPartItsShareInOrder(@ForAll long seed) {
@@ -31,7 +57,13 @@ class UpdateBatchTest {
                     : RandomIds.generateIds(random);
             String tag = "é".repeat(random.nextInt(1, 128));
             updates.add(new Update(kind, tag, IdSet.of(ids)));
-            builder.append(kind, tag, ids, ids.length);
+            if (kind.hasValues()) {
+                builder.appendValues(kind, tag, IdValues.ofIntegers(ids, computeValues(tag, ids), false));
+            } else if (kind == Kind.ASSIGN) {
+                builder.appendAssignment(updates.getLast().prefix(), tag, IdSet.of(ids));
+            } else {
+                builder.append(kind, tag, ids, ids.length);
+            }
         }
         UpdateBatch batch = UpdateBatch.wrap(builder.build().getBytes());
         long[] firstIds = LongStream.concat(
@@ -49,7 +81,7 @@ class UpdateBatchTest {
                 IdSet share = IdSet.of(Arrays.stream(update.ids().toArray())
                         .filter(interval::contains)
                         .toArray());
-                boolean createsTag = update.kind() == Kind.ADD && update.ids().isEmpty() && index == 0;
+                boolean createsTag = update.kind().addsMembers() && update.ids().isEmpty() && index == 0;
                 if (!share.isEmpty() || createsTag || update.kind() == Kind.CLEAR || update.kind() == Kind.DROP) {
                     expected.add(new Update(update.kind(), update.tag(), share));
                 }
@@ -58,6 +90,9 @@ class UpdateBatchTest {
                 assertThat(parts[index]).isNull();
             } else {
                 parts[index].checkStructure(interval);
+                assertThat(batch.measureParts(firstIds)[index])
+                        .isGreaterThanOrEqualTo(
+                                parts[index].getBytes().length - new UpdateBatch.Builder().getByteCount());
                 assertThat(decodeUpdates(parts[index])).isEqualTo(expected);
                 assertThat(parts[index].getPairCount())
                         .isEqualTo(expected.stream()
@@ -78,11 +113,32 @@ class UpdateBatchTest {
     }
 
     @Test
-    void structureCheckFindsForeignIdsAndTruncation() {
-        byte[] bytes = new UpdateBatch.Builder()
-                .append(Kind.ADD, "tag", IdSet.of(1, 70_000))
-                .build()
-                .getBytes();
+    void repeatedIdKeepsItsLastValueOrTheSum() {
+        long[] ids = {70_000, 3, 70_000};
+        long[] values = {5, 7, -11};
+        List<StringId> strings = Arrays.stream(ids)
+                .mapToObj(id -> new StringId(9, new byte[] {(byte) id}))
+                .toList();
+
+        assertThat(IdValues.ofIntegers(ids, values, false).getValues()).containsExactly(7, -11);
+        assertThat(IdValues.ofIntegers(ids, values, true).getValues()).containsExactly(7, -6);
+        assertThat(IdValues.ofStrings(strings, values, true).getValues()).containsExactly(7, -6);
+        assertThatIllegalArgumentException()
+                .isThrownBy(() -> IdValues.ofIntegers(ids, new long[] {Decimals.MAX_VALUE, 0, 1}, true))
+                .withMessageContaining("user 70000 add up to 1000000000000,");
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"ADD", "PUT", "ASSIGN"})
+    void structureCheckFindsForeignIdsAndTruncation(Kind kind) {
+        IdSet ids = IdSet.of(1, 70_000);
+        UpdateBatch.Builder builder = new UpdateBatch.Builder();
+        switch (kind) {
+            case PUT -> builder.appendValues(kind, "tag", new IdValues(ids, new long[] {1, 300}));
+            case ASSIGN -> builder.appendAssignment("t", "tag", ids);
+            default -> builder.append(kind, "tag", ids);
+        }
+        byte[] bytes = builder.build().getBytes();
 
         assertThatIllegalArgumentException()
                 .isThrownBy(() -> UpdateBatch.wrap(bytes).checkStructure(new IdInterval(0, 65_535)));
@@ -100,7 +156,12 @@ class UpdateBatchTest {
             for (IdSet.Cursor chunks = cursor.getIds(); chunks.next(); ) {
                 ids.addChunk(chunks);
             }
-            updates.add(new Update(cursor.getKind(), cursor.getTag(), ids.build()));
+            List<Long> values = new ArrayList<>();
+            while (cursor.getKind().hasValues() && values.size() < ids.getCardinality()) {
+                values.add(cursor.getValue(values.size()));
+            }
+            String prefix = cursor.getKind().hasPrefix() ? cursor.getPrefix() : "";
+            updates.add(new Update(cursor.getKind(), cursor.getTag(), ids.build(), values, prefix));
         }
         return updates;
     }
