@@ -34,6 +34,7 @@ import io.orthant.server.replica.protocol.ReplicaMessages.ReplicaMissing;
 import io.orthant.server.replica.protocol.ReplicaMessages.ReplicaRemoved;
 import io.orthant.server.replica.protocol.ReplicaMessages.SnapshotOffer;
 import io.orthant.server.replica.protocol.ReplicaMessages.StateDigestReport;
+import io.orthant.server.replica.protocol.ReplicaMessages.StopAcknowledgement;
 import io.orthant.server.replica.protocol.ReplicaMessages.StopNotice;
 import io.orthant.server.replica.protocol.ReplicaMessages.TagClaimRequest;
 import io.orthant.server.replica.protocol.ReplicaMessages.VoterReport;
@@ -191,7 +192,8 @@ public final class ReplicaHost implements ReplicaRegistry {
                 TagClaimRequest.class, (nodeId, _) -> memory.getLimitExchange().handleTagClaimRequest(nodeId));
         registerHandler(ReachabilityQuery.class, silentVoterHandler::handleQuery);
         registerHandler(ReachabilityReply.class, silentVoterHandler::handleReply);
-        registerHandler(StopNotice.class, (nodeId, _) -> getChannel().handleStopNotice(nodeId));
+        registerHandler(StopNotice.class, (nodeId, _) -> silentVoterHandler.handleStopNotice(nodeId));
+        registerHandler(StopAcknowledgement.class, (nodeId, _) -> silentVoterHandler.handleStopAcknowledgement(nodeId));
         transport.register(VoterReport.class, voterReporter::handleReport);
         transport.addDisconnectListener(this::handleDisconnect);
         ConversionBarrier barrier =

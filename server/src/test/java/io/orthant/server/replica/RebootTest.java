@@ -201,6 +201,36 @@ class RebootTest extends ReplicaHostFixture {
         assertRangeIsUnavailable();
     }
 
+    @Test
+    void rebootedOldDiskAndEmptyDiskOfTwoVotersRefuseToServe() {
+        assertOldAndEmptyDiskRefuseToServe(false);
+    }
+
+    /** With its anchor, the old disk appears to the other voter like a replaced machine that still runs. */
+    @Test
+    @ExpectedToFail(value = "the start equals the replacement of one disk", withExceptions = AssertionError.class)
+    void runningOldDiskAndEmptyDiskOfTwoVotersRefuseToServe() {
+        assertOldAndEmptyDiskRefuseToServe(true);
+    }
+
+    private void assertOldAndEmptyDiskRefuseToServe(boolean keepsAnchor) {
+        changeMembers(0, "n1", "n2");
+        simulation.runFor(Duration.ofSeconds(3));
+        List.of("n3", "n4").forEach(this::stopNode);
+        SimulatedDisk.Image oldDisk = getDisk("n1").copyImage();
+        Map<Long, AnchorStore.Position> oldAnchors = machines.get("n1").copyAnchors();
+        addUsers(0, 20);
+        List.of("n1", "n2").forEach(this::stopNode);
+        getDisk("n1").restoreImage(oldDisk);
+        if (keepsAnchor) {
+            machines.get("n1").restoreAnchors(oldAnchors);
+        }
+        getDisk("n2").deleteAllFiles();
+        List.of("n1", "n2").forEach(this::startNode);
+        simulation.runFor(Duration.ofSeconds(10));
+        assertThat(hosts.get("n1").findReplica(0).attest()).isNull();
+    }
+
     /** Rolls back all disks of the cluster. */
     private void assertRollbackIsDetected(List<String> replicaNodeIds) {
         simulation.runFor(Duration.ofSeconds(3));

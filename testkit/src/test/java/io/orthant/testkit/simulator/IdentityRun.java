@@ -24,11 +24,6 @@ final class IdentityRun {
     /** The silence after which the controller replaces a voter. */
     private static final Duration DEAD_DURATION = Duration.ofSeconds(30);
 
-    /** The time by which a fault that has ended can still delay a message. */
-    private static final Duration MAX_FAULT_DELAY = Duration.ofSeconds(5);
-
-    private static final Duration MAX_LATENCY = Duration.ofMillis(100);
-
     /** Until then, a witness of the other copy can still give the remaining one a new store ID. */
     private static final Duration WITNESS_DELAY = Duration.ofSeconds(3);
 
@@ -136,10 +131,8 @@ final class IdentityRun {
         SimulatedNode deadNode = nodes.get(0);
         SimulatedNode stoppedNode = nodes.get(1);
         load.getWorkload().setOperatorSuspended(true);
-        // A node whose message arrives after the signal cannot be told from one that dies during the stop.
-        simulation.runFor(MAX_FAULT_DELAY);
+        runForUpTo(2000);
         deadNode.disable();
-        simulation.runFor(MAX_LATENCY);
         if (random.nextInt(4) == 0) {
             load.setSuspended(true);
             simulation.runFor(DEAD_DURATION.plusMillis(random.nextLong(-3000, 7000)));

@@ -8,6 +8,7 @@ import io.orthant.server.placement.cluster.PlacementMessages.MoveDirective;
 import io.orthant.server.replica.ReplicaLogs;
 import io.orthant.server.replica.protocol.ReplicaMessages.SnapshotOffer;
 import io.orthant.server.simulated.SimulatedNetwork.Interceptor;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.BeforeEach;
@@ -45,6 +46,23 @@ class OrderlyStopScenarioTest {
         scenario.getNode(nodeId).getMachine().killProcess();
         absentNode.start();
         scenario.runForMillis(5000);
+        assertRangesServe();
+        scenario.healAndCheck();
+    }
+
+    @Test
+    void delayedFrameOfTheDeadVoterIsNoAnswerToTheStop() {
+        long delayNanos = Duration.ofMillis(300).toNanos();
+        scenario.simulation
+                .getNetwork()
+                .setInterceptor((senderNodeId, _, message) -> message instanceof MoveDirective
+                        ? Interceptor.DROP
+                        : senderNodeId.equals("n3") ? delayNanos : 0);
+        scenario.runForMillis(2000);
+        killThirdVoter(0);
+
+        rebootOrderly("n1");
+
         assertRangesServe();
         scenario.healAndCheck();
     }

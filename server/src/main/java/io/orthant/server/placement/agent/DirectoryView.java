@@ -80,7 +80,7 @@ public final class DirectoryView implements ClusterView {
         if (idType == null) {
             throw new OrthantException(
                     ErrorCode.RANGE_UNAVAILABLE,
-                    "this node is not ready: it has not joined a cluster; a new cluster needs init",
+                    "this node is not ready: it has not joined a cluster. To join one, its --seeds must name a running member; only a new cluster needs init",
                     List.of(new FailedRange(0, null, FailedRange.Outcome.REJECTED)));
         }
         return idType;

@@ -90,12 +90,10 @@ public final class RaftChannel {
         return !store.getWitnesses().hasEcho(nodeId) || getSilenceNanos(nodeId) >= MAX_SILENCE_NANOS;
     }
 
-    /** Answers the notice, which shows its sender that this node runs. */
-    public void handleStopNotice(String nodeId) {
+    public void recordStopNotice(String nodeId) {
         Peer peer = peers.computeIfAbsent(nodeId, Peer::new);
         peer.hasAnnouncedStop = true;
         peer.receivedNanos = loop.getNanoTime();
-        sendFrame(peer);
     }
 
     public boolean hasAnnouncedStop(String nodeId) {

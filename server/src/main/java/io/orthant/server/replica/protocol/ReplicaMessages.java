@@ -27,6 +27,7 @@ public final class ReplicaMessages {
             ReachabilityQuery.class,
             ReachabilityReply.class,
             StopNotice.class,
+            StopAcknowledgement.class,
             RemovalQuery.class,
             ConversionReport.class);
 
@@ -131,8 +132,11 @@ public final class ReplicaMessages {
 
     public record ReachabilityReply(String nodeId) {}
 
-    /** The sender has begun an orderly stop. The recipient answers with a frame. */
+    /** The sender has begun an orderly stop. */
     public record StopNotice() {}
+
+    /** Shows that its sender ran after the stop began, which a frame does not, since it may have been delayed. */
+    public record StopAcknowledgement() {}
 
     private ReplicaMessages() {}
 }

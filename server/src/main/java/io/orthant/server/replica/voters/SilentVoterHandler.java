@@ -7,6 +7,7 @@ import io.orthant.server.replica.group.RaftChannel;
 import io.orthant.server.replica.group.Replica;
 import io.orthant.server.replica.protocol.ReplicaMessages.ReachabilityQuery;
 import io.orthant.server.replica.protocol.ReplicaMessages.ReachabilityReply;
+import io.orthant.server.replica.protocol.ReplicaMessages.StopAcknowledgement;
 import io.orthant.server.replica.protocol.ReplicaMessages.StopNotice;
 import io.orthant.server.replica.range.ReplicaTicks;
 import io.orthant.server.runtime.EventLoop;
@@ -41,6 +42,7 @@ public final class SilentVoterHandler {
     private final Replica.Host host;
     private final EventLoop loop;
     private final Collection<Replica> replicas;
+    private final Set<String> answeredNodeIds = new TreeSet<>();
     private long nextTransferNanos;
 
     /** @param replicas a live view */
@@ -82,19 +84,24 @@ public final class SilentVoterHandler {
         }
     }
 
+    public void handleStopNotice(String senderNodeId) {
+        host.getChannel().recordStopNotice(senderNodeId);
+        host.getTransport().send(senderNodeId, Transport.Lane.INTERACTIVE, new StopAcknowledgement());
+    }
+
+    public void handleStopAcknowledgement(String senderNodeId) {
+        answeredNodeIds.add(senderNodeId);
+    }
+
     /**
      * Announces the stop. Runs {@code callback} once each other voter has answered or is silent, and each range with one absent
      * third voter has demoted it. The caller needs a timeout.
      */
     public void demoteAbsentVoters(Runnable callback) {
-        pollDemotions(loop.getNanoTime(), callback);
-    }
-
-    private void pollDemotions(long stopNanos, Runnable callback) {
         RaftChannel channel = host.getChannel();
         Set<String> unansweredNodeIds = new TreeSet<>();
         replicas.forEach(replica -> listOtherVoters(replica).forEach(voter -> unansweredNodeIds.add(voter.nodeId())));
-        unansweredNodeIds.removeIf(nodeId -> loop.getNanoTime() - channel.getSilenceNanos(nodeId) - stopNanos > 0);
+        unansweredNodeIds.removeAll(answeredNodeIds);
         Set<String> absentNodeIds = new TreeSet<>();
         boolean isComplete = true;
         for (String nodeId : unansweredNodeIds) {
@@ -114,7 +121,7 @@ public final class SilentVoterHandler {
         if (isComplete) {
             callback.run();
         } else {
-            loop.schedule(ReplicaTicks.TICK_NANOS, () -> pollDemotions(stopNanos, callback));
+            loop.schedule(ReplicaTicks.TICK_NANOS, () -> demoteAbsentVoters(callback));
         }
     }
 
