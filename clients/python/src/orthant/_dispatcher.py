@@ -16,6 +16,7 @@ from urllib.parse import urlsplit
 
 from ._cluster_pin import ClusterPin
 from ._endpoint import Endpoint, Kind, Request
+from ._retry_budget import RetryBudget
 from ._transfer import Transfer
 from .errors import (
     ConflictError,
@@ -35,6 +36,8 @@ _MAX_REFUSALS = 3
 _REJECTED_EVERYWHERE = [FailedRange(0, None, "rejected")]
 # A third attempt covers a hedge that was sent to another failed node.
 _MAX_CONCURRENT_ATTEMPTS = 3
+# Broken connections that are followed by an attempt at once. A proxy reports an overloaded node like one.
+_MAX_FREE_FAILOVERS = 3
 _MIN_BACKOFF_SECONDS = 0.02
 _MAX_BACKOFF_SECONDS = 1.0
 _DISCOVERY_INTERVAL_SECONDS = 30.0
@@ -47,7 +50,7 @@ _LATENCY_SAMPLE_COUNT = 32
 
 
 class Dispatcher:
-    """Holds what calls share: the nodes, latency statistics and the hedge budget. Thread-safe."""
+    """Holds what calls share: the nodes, latency statistics and the budgets of hedges and retries. Thread-safe."""
 
     def __init__(self, urls: Sequence[str], token: str | None, tls: ssl.SSLContext | None, discovery: bool) -> None:
         self._token = token
@@ -58,6 +61,7 @@ class Dispatcher:
         self._lock = threading.Lock()
         self._latencies: dict[Kind, deque[float]] = {kind: deque(maxlen=_LATENCY_SAMPLE_COUNT) for kind in Kind}
         self._tokens = _MAX_TOKENS
+        self.retry_budget = RetryBudget()
         self._next_discovery = 0.0 if discovery else float("inf")
 
     def send(self, request: Request, preferred_urls: Sequence[str] = ()) -> IO[bytes]:
@@ -138,6 +142,8 @@ class _Call:
         self._refusal: OrthantError | None = None
         self._possibly_applied_count = 0
         self._backoff_count = 0
+        self._failover_count = 0
+        self._has_retry_token = False
 
     def run(self) -> IO[bytes]:
         try:
@@ -188,6 +194,7 @@ class _Call:
                 for late_endpoint in late_endpoints:
                     late_endpoint.suspect()
                 self._dispatcher.record_success(self._request.kind, time.monotonic() - sent_time, len(late_endpoints))
+                self._dispatcher.retry_budget.record_success(self._has_retry_token)
                 return outcome
             self._handle_failure(endpoint, outcome)
 
@@ -245,7 +252,9 @@ class _Call:
             return
         if self._refusal is not None:
             raise self._create_final_error()
-        if not isinstance(error, TransportError) or self._choose_endpoint() is None:
+        self._failover_count += isinstance(error, TransportError) and not isinstance(error, ConnectError)
+        is_failover = isinstance(error, TransportError) and self._failover_count <= _MAX_FREE_FAILOVERS
+        if not is_failover or self._choose_endpoint() is None:
             self._wait_before_retry(error)
         self._start_attempt()
 
@@ -259,6 +268,9 @@ class _Call:
         if time.monotonic() + seconds >= self._deadline or (is_limited and self._backoff_count >= _MAX_REFUSALS):
             raise self._create_final_error()
         time.sleep(seconds)
+        if not self._dispatcher.retry_budget.acquire_token(self._deadline):
+            raise self._create_final_error()
+        self._has_retry_token = True
 
     def _create_final_error(self) -> OrthantError:
         if self._refusal is not None:

@@ -29,6 +29,9 @@ final class Call {
     /** When this many nodes refuse a query, the cause is in the cluster, and the caller should learn it promptly. */
     private static final int MAX_REFUSALS = 3;
 
+    /** Broken connections that are followed by an attempt at once. A proxy reports an overloaded node like one. */
+    private static final int MAX_FREE_FAILOVERS = 3;
+
     /** Checking again after this fraction of a call's age adds at most a quarter to its latency. */
     private static final int RECHECK_AGE_DIVISOR = 4;
 
@@ -82,6 +85,13 @@ final class Call {
     private int possiblyAppliedCount;
     private int refusalCount;
     private int backoffCount;
+    private int failoverCount;
+
+    /** The failure whose retry is waiting for its backoff or for a token of the {@link RetryBudget}. */
+    private @Nullable ErrorCode retriedCode;
+
+    private boolean hasRetryToken;
+    private boolean isInBacklog;
 
     Call(Dispatcher dispatcher, Request request, List<Endpoint> preferred) {
         this.dispatcher = dispatcher;
@@ -162,7 +172,11 @@ final class Call {
                 setTimer(remainingNanos);
             } else if (isReceiving) {
                 setTimer(Math.min(policy.getDelayNanos(), remainingNanos));
+            } else if (retriedCode != null && !dispatcher.getRetryBudget().tryAcquireToken()) {
+                failure = tryScheduleRetry(retriedCode, Duration.ZERO) ? null : finishWithFailure();
             } else {
+                hasRetryToken |= retriedCode != null;
+                retriedCode = null;
                 boolean canHedge = dispatcher.isHedging() && request.kind() != RequestKind.COMMAND;
                 boolean isDue = (canHedge || pending.isEmpty()) && (now - deadlineNanos < 0 || tried.isEmpty());
                 attempt = isDue ? createAttempt(now) : null;
@@ -259,6 +273,7 @@ final class Call {
             finish();
             winner.endpoint.recordWin();
             dispatcher.recordSuccess(request, System.nanoTime() - winner.sentNanos);
+            dispatcher.getRetryBudget().recordSuccess(hasRetryToken);
             for (Attempt loser : pending.subList(0, pending.indexOf(winner))) {
                 if (loser.endpoint.recordLostRace(loser.sentNanos)) {
                     policy.refundToken();
@@ -314,10 +329,8 @@ final class Call {
                 finalFailure = finishWithFailure();
             } else if (!pending.isEmpty()) {
                 return;
-            } else if (code != ErrorCode.TRANSPORT || !hasUntriedEndpoint()) {
-                long backoffNanos = failure.getRetryAfter().toNanos() + computeBackoffNanos(code);
-                if (canRetry(code, backoffNanos)) {
-                    setTimer(backoffNanos);
+            } else if (!canFailOver(failure)) {
+                if (canRetry(code) && tryScheduleRetry(code, failure.getRetryAfter())) {
                     return;
                 }
                 finalFailure = finishWithFailure();
@@ -341,19 +354,36 @@ final class Call {
         }
     }
 
-    private boolean hasUntriedEndpoint() {
-        return dispatcher.getEndpoints().choose(tried) != null;
+    /** Returns whether the next attempt needs neither a backoff nor a token. */
+    private boolean canFailOver(OrthantException failure) {
+        return failure.getCode() == ErrorCode.TRANSPORT
+                && (HttpTransport.isConnectFailure(failure) || failoverCount++ < MAX_FREE_FAILOVERS)
+                && dispatcher.getEndpoints().choose(tried) != null;
     }
 
-    private boolean canRetry(ErrorCode code, long backoffNanos) {
-        boolean isLimited = !request.kind().isDeduplicated() && code != ErrorCode.OVERLOADED;
-        return System.nanoTime() + backoffNanos - deadlineNanos < 0 && !(isLimited && ++refusalCount >= MAX_REFUSALS);
+    private boolean canRetry(ErrorCode code) {
+        if (code == ErrorCode.OVERLOADED) {
+            isInBacklog = isInBacklog || dispatcher.getRetryBudget().tryEnterBacklog();
+            return isInBacklog;
+        }
+        return request.kind().isDeduplicated() || ++refusalCount < MAX_REFUSALS;
+    }
+
+    /** Returns false if the retry would start after the deadline. */
+    private boolean tryScheduleRetry(ErrorCode code, Duration retryAfter) {
+        long backoffNanos = retryAfter.toNanos() + computeBackoffNanos(code);
+        if (System.nanoTime() + backoffNanos - deadlineNanos >= 0) {
+            return false;
+        }
+        retriedCode = code;
+        setTimer(backoffNanos);
+        return true;
     }
 
     /** Returns the random delay that a retry adds to {@code Retry-After}. */
     private long computeBackoffNanos(ErrorCode code) {
-        if (code == ErrorCode.OVERLOADED && request.kind().isQuery()) {
-            // Rejected queries are many, and must not return together.
+        if (code == ErrorCode.OVERLOADED && request.kind() != RequestKind.COMMAND) {
+            // Refused requests are many, and must not return together.
             return ThreadLocalRandom.current().nextLong(MAX_BACKOFF_NANOS);
         }
         long limit = Math.min(MAX_BACKOFF_NANOS, MIN_BACKOFF_NANOS << Math.min(backoffCount++, Byte.SIZE));
@@ -369,6 +399,10 @@ final class Call {
 
     private void finish() {
         isFinished = true;
+        if (isInBacklog) {
+            isInBacklog = false;
+            dispatcher.getRetryBudget().leaveBacklog();
+        }
         if (timer != null) {
             timer.cancel(false);
         }

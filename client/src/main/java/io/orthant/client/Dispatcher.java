@@ -37,6 +37,7 @@ final class Dispatcher implements AutoCloseable {
     private final HttpTransport transport;
     private final EndpointPool endpoints;
     private final Map<RequestKind, HedgePolicy> policies = new EnumMap<>(RequestKind.class);
+    private final RetryBudget retryBudget = new RetryBudget();
     private final ScheduledThreadPoolExecutor timer;
     private final AtomicInteger callCount = new AtomicInteger();
     private final LongAdder hedgeCount = new LongAdder();
@@ -136,6 +137,10 @@ final class Dispatcher implements AutoCloseable {
 
     HedgePolicy getPolicy(RequestKind kind) {
         return Objects.requireNonNull(policies.get(kind));
+    }
+
+    RetryBudget getRetryBudget() {
+        return retryBudget;
     }
 
     EndpointPool getEndpoints() {
