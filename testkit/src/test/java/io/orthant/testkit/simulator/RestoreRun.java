@@ -147,7 +147,7 @@ final class RestoreRun {
 
     private static Record omitFromCount(Record message, long userId) {
         if (!(message instanceof Message.Call(long callId, long timeoutNanos, Request.Frame frame))
-                || frame.jobs().stream().noneMatch(job -> job.arguments().contains(Tag.KEPT.name()))) {
+                || frame.jobs().stream().noneMatch(job -> job.getExpressions().contains(Tag.KEPT.name()))) {
             return message;
         }
         List<Request.Target> targets = frame.targets().stream()

@@ -32,6 +32,7 @@ import io.orthant.server.coordinator.read.export.PinnedRange;
 import io.orthant.server.coordinator.read.export.UserPage;
 import io.orthant.server.coordinator.read.fanout.Dispatcher;
 import io.orthant.server.coordinator.read.fanout.FanOut;
+import io.orthant.server.coordinator.read.protocol.Computation;
 import io.orthant.server.coordinator.read.protocol.Job;
 import io.orthant.server.coordinator.read.protocol.PinnedVersion;
 import io.orthant.server.coordinator.read.protocol.Request;
@@ -154,7 +155,7 @@ public final class QueryCoordinator {
     }
 
     public CompletableFuture<CountResponse> count(String expression, ReadOptions options) {
-        CheckedJob job = CheckedJob.parse(Job.Kind.COUNT, List.of(expression));
+        CheckedJob job = CheckedJob.parse(new Computation.Count(expression));
         return submitJob(
                 job,
                 options,
@@ -164,7 +165,7 @@ public final class QueryCoordinator {
 
     public CompletableFuture<CountsResponse> countAll(List<String> expressions, ReadOptions options) {
         ReadOptions.checkBounds("the number of expressions", expressions.size(), 0, MAX_COUNTS_EXPRESSION_COUNT);
-        CheckedJob job = CheckedJob.parse(Job.Kind.COUNT, expressions);
+        CheckedJob job = CheckedJob.parse(new Computation.Count(expressions));
         return submitJob(
                 job,
                 options,
@@ -175,7 +176,7 @@ public final class QueryCoordinator {
     public CompletableFuture<OverlapResponse> computeOverlap(List<String> expressions, ReadOptions options) {
         int size = expressions.size();
         ReadOptions.checkBounds("the number of expressions", size, 0, MAX_OVERLAP_EXPRESSION_COUNT);
-        return submitJob(CheckedJob.parse(Job.Kind.OVERLAP, expressions), options, answer -> {
+        return submitJob(CheckedJob.parse(new Computation.Overlap(List.copyOf(expressions))), options, answer -> {
             long[][] matrix = new long[size][];
             Arrays.setAll(matrix, row -> Arrays.copyOfRange(answer.result().values(), row * size, (row + 1) * size));
             return new OverlapResponse(matrix, answer.findUnverifiedTags(), answer.findUnknownTags());
@@ -219,7 +220,7 @@ public final class QueryCoordinator {
             IntConsumer sizeListener,
             UserPage.ResponseFactory<T> factory) {
         ReadOptions.checkBounds("limit", limit, 1, MAX_PAGE_SIZE);
-        CheckedJob job = CheckedJob.parse(Job.Kind.COUNT, List.of(expression));
+        CheckedJob job = CheckedJob.parse(new Computation.Count(expression));
         return submitResult(
                 limit > MAX_SMALL_PAGE_SIZE,
                 options,
@@ -243,7 +244,7 @@ public final class QueryCoordinator {
      */
     public CompletableFuture<ExportStream> openExport(
             String expression, ExportFormat format, boolean needsLength, ReadOptions options) {
-        CheckedJob parsed = CheckedJob.parse(Job.Kind.COUNT, List.of(expression));
+        CheckedJob parsed = CheckedJob.parse(new Computation.Count(expression));
         // A stream does not list unknown tags, since each part of an export would have to ask every range.
         CheckedJob job = options.allowsUnknownTags() ? parsed.withoutCheck() : parsed;
         boolean isRoaring = format == ExportFormat.ROARING64;
@@ -268,7 +269,10 @@ public final class QueryCoordinator {
     }
 
     public CompletableFuture<ExportPlan> planExport(String expression, ReadOptions options) {
-        CheckedJob job = CheckedJob.parse(Job.Kind.COUNT, List.of(expression));
+        // The ranges learn of a drop's completion up to a minute late.
+        // A version below the drop would expire with its record.
+        boolean reportsResolvedPrefix = options.interval().equals(IdInterval.ALL);
+        CheckedJob job = CheckedJob.parse(new Computation.Count(List.of(expression), reportsResolvedPrefix));
         return submitRequest(options, false, context -> job.runPlan(context).thenApply(ExportPlan::of));
     }
 
@@ -277,7 +281,7 @@ public final class QueryCoordinator {
      * It fails as a count would, and past the limits of {@link SaveCost}.
      */
     public CompletableFuture<List<String>> checkSave(String expression, ReadOptions options) {
-        CheckedJob job = CheckedJob.parse(Job.Kind.MEASURE_SAVE, List.of(expression));
+        CheckedJob job = CheckedJob.parse(new Computation.MeasureSave(expression));
         ReadOptions limited = new ReadOptions(
                 options.interval(),
                 options.allowsUnknownTags(),
@@ -297,7 +301,7 @@ public final class QueryCoordinator {
      * PinTable#EXPIRY_NANOS}.
      */
     public CompletableFuture<List<PinnedRange>> pinRanges(ReadOptions options) {
-        CheckedJob job = CheckedJob.parse(Job.Kind.CHECK_TAGS, List.of()).withListedPrefix("");
+        CheckedJob job = CheckedJob.parse(new Computation.CheckTags(List.of(), ""));
         return submitRequest(
                 options,
                 false,
@@ -314,7 +318,7 @@ public final class QueryCoordinator {
 
     /** Returns the fence of every range, each from a fresh version. */
     public CompletableFuture<List<RestoreFence>> readRestoreFences(long timeoutMillis) {
-        Job job = new Job(Job.Kind.READ_FENCE, List.of(), 0, Job.NO_PIN);
+        Job job = new Job(new Computation.ReadFence());
         return submitRequest(
                 new ReadOptions(IdInterval.ALL, true, timeoutMillis, true),
                 false,
@@ -324,7 +328,7 @@ public final class QueryCoordinator {
 
     /** Returns one page of the tags of {@code prefix}, from {@code fromTag} on. It reads no members. */
     public CompletableFuture<IdleTimes> readIdleTimes(String prefix, String fromTag, long timeoutMillis) {
-        Job job = new Job(Job.Kind.READ_IDLE_TIMES, List.of(prefix, fromTag), 0, Job.NO_PIN);
+        Job job = new Job(new Computation.ReadIdleTimes(prefix, fromTag));
         return submitWithPermit(
                 idleTimePages,
                 new ReadOptions(IdInterval.ALL, true, timeoutMillis),
@@ -356,7 +360,7 @@ public final class QueryCoordinator {
             return submitRequest(options, false, reader);
         }
         // A query of an unavailable range must fail before it takes a permit that queries of other ranges need (P4).
-        Job probe = new Job(Job.Kind.CHECK_TAGS, List.of(), 0, Job.NO_PIN);
+        Job probe = new Job(new Computation.CheckTags(List.of(), null));
         return submitRequest(
                 options,
                 false,

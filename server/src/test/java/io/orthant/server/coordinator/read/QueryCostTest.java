@@ -3,7 +3,7 @@ package io.orthant.server.coordinator.read;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.orthant.server.coordinator.read.context.CheckedJob;
-import io.orthant.server.coordinator.read.protocol.Job;
+import io.orthant.server.coordinator.read.protocol.Computation;
 import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -26,6 +26,6 @@ class QueryCostTest {
     }
 
     private static boolean isCheap(List<String> expressions) {
-        return CheckedJob.parse(Job.Kind.COUNT, expressions).isCheap();
+        return CheckedJob.parse(new Computation.Count(expressions)).isCheap();
     }
 }

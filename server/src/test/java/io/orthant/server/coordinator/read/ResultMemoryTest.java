@@ -8,6 +8,7 @@ import io.orthant.client.api.OverlapResponse;
 import io.orthant.server.coordinator.read.ReadCluster.TestNode;
 import io.orthant.server.coordinator.read.context.ReadOptions;
 import io.orthant.server.coordinator.read.fanout.FanOut;
+import io.orthant.server.coordinator.read.protocol.Computation;
 import io.orthant.server.coordinator.read.protocol.Job;
 import io.orthant.server.coordinator.read.protocol.Message;
 import io.orthant.server.coordinator.read.protocol.Request;
@@ -95,7 +96,7 @@ class ResultMemoryTest {
         });
         TestNode sender = cluster.getNode("n2");
         for (int clientId = 1; clientId <= CLIENT_COUNT; clientId++) {
-            Job job = new Job(Job.Kind.OVERLAP, EXPRESSIONS, 0, Job.NO_PIN).withClientId(clientId);
+            Job job = new Job(new Computation.Overlap(EXPRESSIONS)).withClientId(clientId);
             Message.Call call = new Message.Call(
                     clientId, TIMEOUT.toNanos(), new Request.Frame(List.of(job), IdInterval.ALL, true, targets));
             sender.process()
@@ -124,7 +125,7 @@ class ResultMemoryTest {
         cluster.simulation.getNetwork().setObserver((_, _, _, message, _) -> {
             if (message instanceof Message.Call call && call.request() instanceof Request.Frame frame) {
                 evaluatedJobCounts.add((int) frame.jobs().stream()
-                        .filter(job -> job.kind() == Job.Kind.OVERLAP)
+                        .filter(job -> job.computation() instanceof Computation.Overlap)
                         .count());
             }
         });

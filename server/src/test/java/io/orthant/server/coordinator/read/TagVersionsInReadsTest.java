@@ -18,7 +18,7 @@ import io.orthant.server.coordinator.read.context.ReadOptions;
 import io.orthant.server.coordinator.read.context.ReadVersion;
 import io.orthant.server.coordinator.read.export.ExportPlan;
 import io.orthant.server.coordinator.read.fanout.FanOut;
-import io.orthant.server.coordinator.read.protocol.Job;
+import io.orthant.server.coordinator.read.protocol.Computation;
 import io.orthant.server.coordinator.read.protocol.Message;
 import io.orthant.server.coordinator.read.protocol.ReadTags;
 import io.orthant.server.coordinator.read.protocol.Request;
@@ -171,7 +171,8 @@ class TagVersionsInReadsTest {
     void aTagThatIsCreatedBeforeTheCheckForUnknownTagsDoesNotCountAsEmpty() {
         startCluster(false);
         CompletableFuture<CountResponse> count = startDelayedCount(
-                "created", frame -> frame.jobs().stream().anyMatch(job -> job.kind() == Job.Kind.CHECK_TAGS));
+                "created",
+                frame -> frame.jobs().stream().anyMatch(job -> job.computation() instanceof Computation.CheckTags));
         saveTag("created", "new");
 
         assertThat(count).isNotDone();

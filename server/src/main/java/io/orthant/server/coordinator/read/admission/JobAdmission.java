@@ -3,6 +3,7 @@ package io.orthant.server.coordinator.read.admission;
 import io.orthant.bitmap.IdInterval;
 import io.orthant.server.coordinator.read.context.CheckedJob;
 import io.orthant.server.coordinator.read.context.ReadContext;
+import io.orthant.server.coordinator.read.protocol.Computation;
 import io.orthant.server.coordinator.read.protocol.Job;
 import io.orthant.server.coordinator.read.quorum.Query;
 import io.orthant.server.coordinator.read.service.ResultMemory;
@@ -14,7 +15,7 @@ import java.util.concurrent.CompletableFuture;
 /** Starts a count or an overlap once this node has memory for the values of all its ranges. Only the event loop may call it. */
 public final class JobAdmission {
     /** It has no values, and shares its frames with counts. */
-    private static final Job AVAILABILITY_PROBE = new Job(Job.Kind.COUNT, List.of(), 0, Job.NO_PIN);
+    private static final Job AVAILABILITY_PROBE = new Job(new Computation.Count(List.of()));
 
     /** So few values take less than the rest of an evaluation. Plain counts thus skip the lookup of their routes. */
     private static final int MAX_EXEMPT_VALUE_COUNT = 8;

@@ -1,8 +1,8 @@
 package io.orthant.server.coordinator.read.breakdown;
 
 import io.orthant.bitmap.expression.TagNames;
+import io.orthant.server.coordinator.read.protocol.Computation;
 import io.orthant.server.coordinator.read.protocol.Evaluation;
-import io.orthant.server.coordinator.read.protocol.Job;
 import io.orthant.server.coordinator.read.protocol.JobResult;
 import io.orthant.server.coordinator.read.protocol.Tile;
 import java.util.HashMap;
@@ -21,7 +21,7 @@ public record IdleTimes(
     public static IdleTimes of(JobResult result) {
         List<Evaluation> pages = result.tiles().stream().map(Tile::evaluation).toList();
         String nextTag = pages.stream()
-                .filter(page -> page.tagNames().size() == Job.IDLE_TIMES_PAGE_SIZE)
+                .filter(page -> page.tagNames().size() == Computation.ReadIdleTimes.PAGE_SIZE)
                 .map(page -> page.tagNames().getLast())
                 .min(TagNames.ORDER)
                 .orElse(null);

@@ -10,7 +10,7 @@ import io.orthant.client.api.TagsResponse;
 import io.orthant.server.coordinator.read.context.CheckedJob;
 import io.orthant.server.coordinator.read.context.ReadContext;
 import io.orthant.server.coordinator.read.context.ReadOptions;
-import io.orthant.server.coordinator.read.protocol.Job;
+import io.orthant.server.coordinator.read.protocol.Computation;
 import io.orthant.server.coordinator.read.protocol.PinnedVersion;
 import io.orthant.server.coordinator.read.protocol.Request;
 import io.orthant.server.coordinator.read.protocol.Response;
@@ -66,9 +66,9 @@ public record TagReport(CheckedJob check, Request.TagQuery query) {
                 .toList();
         int limit = tags == null ? MAX_BREAKDOWN_TAG_COUNT + 1 : tags.size();
         String prefix = Objects.requireNonNullElse(selection.prefix(), "");
-        CheckedJob check = CheckedJob.parse(Job.Kind.CHECK_TAGS, checked);
+
         return new TagReport(
-                tags == null ? check.withListedPrefix(prefix) : check,
+                CheckedJob.parse(new Computation.CheckTags(checked, tags == null ? prefix : null)),
                 new Request.TagQuery(
                         expression,
                         prefix,
@@ -81,7 +81,7 @@ public record TagReport(CheckedJob check, Request.TagQuery query) {
     public static TagReport ofListing(String prefix, @Nullable String fromTag, int limit, ReadOptions options) {
         ReadOptions.checkBounds("limit", limit, 1, MAX_LISTING_LIMIT);
         return new TagReport(
-                CheckedJob.parse(Job.Kind.CHECK_TAGS, List.of()).withListedPrefix(prefix),
+                CheckedJob.parse(new Computation.CheckTags(List.of(), prefix)),
                 new Request.TagQuery("ALL", prefix, fromTag, limit + 1, null, 0));
     }
 

@@ -6,6 +6,7 @@ import io.orthant.bitmap.expression.ExpressionParser;
 import io.orthant.bitmap.expression.TagNames;
 import io.orthant.client.ErrorCode;
 import io.orthant.client.OrthantException;
+import io.orthant.server.coordinator.read.protocol.Computation;
 import io.orthant.server.coordinator.read.protocol.Job;
 import io.orthant.server.coordinator.read.protocol.JobResult;
 import io.orthant.server.coordinator.read.protocol.Operand;
@@ -66,7 +67,8 @@ public record CheckedJob(Job job, List<Operand> operands, boolean isCheap) {
     }
 
     /** Any thread may call it. */
-    public static CheckedJob parse(Job.Kind kind, List<String> texts) {
+    public static CheckedJob parse(Computation computation) {
+        List<String> texts = computation.expressions();
         long textLength = texts.stream().mapToLong(String::length).sum();
         if (textLength > MAX_TEXT_LENGTH) {
             throw new OrthantException(
@@ -76,7 +78,7 @@ public record CheckedJob(Job job, List<Operand> operands, boolean isCheap) {
         List<Expression> expressions =
                 texts.stream().map(ExpressionParser::parse).toList();
         List<Operand> operands = Operand.listAll(expressions);
-        Job job = new Job(kind, List.copyOf(texts), operands.size(), Job.NO_PIN);
+        Job job = new Job(computation, operands.size());
         boolean isCheap = estimateCost(expressions) + job.getValueCount() <= MAX_CHEAP_OPERAND_COUNT
                 && textLength <= MAX_CHEAP_TEXT_LENGTH
                 && operands.stream().allMatch(Operand::isTag);
@@ -97,22 +99,12 @@ public record CheckedJob(Job job, List<Operand> operands, boolean isCheap) {
     }
 
     public CheckedJob withoutCheck() {
-        return new CheckedJob(new Job(job.kind(), job.arguments(), 0, Job.NO_PIN), List.of(), isCheap);
-    }
-
-    /** Returns a job whose pinned versions also agree on all tags with {@code prefix}. */
-    public CheckedJob withListedPrefix(String prefix) {
-        return new CheckedJob(job.withListedPrefix(prefix), operands, isCheap);
+        return new CheckedJob(new Job(job.computation()), List.of(), isCheap);
     }
 
     /** Runs the count of an export plan. */
     public CompletableFuture<Answer> runPlan(ReadContext context) {
-        // The ranges learn of a drop's completion up to a minute late. A version below the drop would expire with its
-        // record.
-        CheckedJob planning = context.options().interval().equals(IdInterval.ALL)
-                ? new CheckedJob(job.withResolvedPrefix(), operands, isCheap)
-                : this;
-        return planning.run(context, isCheap ? Query.Mode.SHARED_BULK : Query.Mode.BULK, false);
+        return run(context, isCheap ? Query.Mode.SHARED_BULK : Query.Mode.BULK, false);
     }
 
     public CompletableFuture<Answer> run(ReadContext context) {
@@ -135,7 +127,9 @@ public record CheckedJob(Job job, List<Operand> operands, boolean isCheap) {
                         read.requireVersion(
                                 reader.context(),
                                 required,
-                                job.kind() == Job.Kind.COUNT ? ErrorCode.CONFLICT : ErrorCode.TAG_INCOMPLETE);
+                                job.computation() instanceof Computation.Count
+                                        ? ErrorCode.CONFLICT
+                                        : ErrorCode.TAG_INCOMPLETE);
                     }
                     if (read.jobResult().missingOperands().length == 0) {
                         return CompletableFuture.completedFuture(new Answer(read, List.of(), List.of()));
@@ -158,15 +152,10 @@ public record CheckedJob(Job job, List<Operand> operands, boolean isCheap) {
         }
         // The check gets half of the remaining time, so that ranges outside the interval cannot fail the query (P4).
         Job check = new Job(
-                Job.Kind.CHECK_TAGS,
-                missing.stream().map(Operand::toExpression).toList(),
-                missing.size(),
-                Job.NO_PIN,
-                null,
-                read.version().committedIds(),
-                context.options().clientId(),
-                null,
-                null);
+                        new Computation.CheckTags(
+                                missing.stream().map(Operand::toExpression).toList(), null),
+                        missing.size())
+                .forAttempt(Job.NO_PIN, read.version().committedIds(), null);
         long maxTimeoutNanos = context.options().allowsUnknownTags() ? OPTIONAL_CHECK_TIMEOUT_NANOS : Long.MAX_VALUE;
         return context.withTimeout(Math.min(maxTimeoutNanos, (context.deadlineNanos() - context.getNanoTime()) / 2))
                 .tryJob(check, IdInterval.ALL, Query.Mode.TAG_CHECK)
@@ -232,7 +221,7 @@ public record CheckedJob(Job job, List<Operand> operands, boolean isCheap) {
         long lastId = routes.size() > MAX_SUGGESTING_RANGE_COUNT
                 ? routes.get(MAX_SUGGESTING_RANGE_COUNT - 1).getInterval().lastId()
                 : Long.MAX_VALUE;
-        Job suggest = new Job(Job.Kind.SUGGEST_TAGS, List.of(operand.getName()), 0, Job.NO_PIN);
+        Job suggest = new Job(new Computation.SuggestTags(operand.getName()));
         return context.tryJob(suggest, new IdInterval(0, lastId), Query.Mode.BULK)
                 .thenApply(result -> {
                     List<String> candidates = result.tiles().stream()

@@ -27,7 +27,7 @@ public final class RestoreCheck {
                 : null;
     }
 
-    /** Decodes the result of a {@code READ_FENCE} job. */
+    /** Decodes the result of a {@code ReadFence} job. */
     public static List<RestoreFence> listFences(JobResult result) {
         return result.tiles().stream()
                 .map(tile -> RestoreFence.fromValues(tile.evaluation().values()))

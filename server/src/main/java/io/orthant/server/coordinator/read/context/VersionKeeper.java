@@ -28,7 +28,7 @@ final class VersionKeeper {
 
     /** Returns null if the job is too long, or reads all tags, whose copy would double the memory of a range. */
     static @Nullable VersionKeeper tryCreate(ReadContext context, Job job) {
-        if (job.arguments().stream().mapToLong(String::length).sum() > MAX_TEXT_LENGTH) {
+        if (job.getExpressions().stream().mapToLong(String::length).sum() > MAX_TEXT_LENGTH) {
             return null;
         }
         ReadTags tags = JobTags.findReadTags(job);

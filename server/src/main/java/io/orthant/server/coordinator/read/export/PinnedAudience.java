@@ -6,6 +6,7 @@ import io.orthant.client.OrthantException;
 import io.orthant.server.coordinator.read.context.ConsistentRead;
 import io.orthant.server.coordinator.read.context.ReadContext;
 import io.orthant.server.coordinator.read.context.ReadVersion;
+import io.orthant.server.coordinator.read.protocol.Computation;
 import io.orthant.server.coordinator.read.protocol.Job;
 import io.orthant.server.coordinator.read.protocol.Message;
 import io.orthant.server.coordinator.read.protocol.PinnedVersion;
@@ -164,7 +165,7 @@ public final class PinnedAudience {
 
     private CompletableFuture<Void> pinAgain(Part part, ReadContext context) {
         IdInterval interval = part.tile().getInterval();
-        Job job = new Job(Job.Kind.COUNT, List.of(expression), 0, Job.NO_PIN);
+        Job job = new Job(new Computation.Count(expression));
         return new ConsistentRead(context, job, interval, Query.Mode.BULK, true)
                 .readAtLeast(readVersion)
                 .thenAccept(result -> {

@@ -42,7 +42,7 @@ public final class UserPage {
         return count.run(context, count.isCheap() ? Query.Mode.ITEMIZED : Query.Mode.BULK, true)
                 .thenCompose(answer -> {
                     PinnedAudience audience =
-                            new PinnedAudience(count.job().arguments().getFirst(), answer.read(), context, false);
+                            new PinnedAudience(count.job().getExpressions().getFirst(), answer.read(), context, false);
                     return CompletableFuture.completedFuture(
                                     (int) Math.min(limit, answer.result().values()[0]))
                             .thenAccept(sizeListener::accept)

@@ -4,6 +4,7 @@ import io.orthant.bitmap.evaluation.Plan;
 import io.orthant.bitmap.expression.Expression;
 import io.orthant.bitmap.expression.ExpressionParser;
 import io.orthant.bitmap.expression.TagSet;
+import io.orthant.server.coordinator.read.protocol.Computation;
 import io.orthant.server.coordinator.read.protocol.Job;
 import io.orthant.server.coordinator.read.protocol.Operand;
 import java.util.ArrayList;
@@ -20,9 +21,8 @@ record CompiledJob(Job job, List<Plan> plans, List<Operand> operands, boolean re
 
     /** The coordinator has validated the expressions. */
     static CompiledJob compile(Job job) {
-        List<Expression> expressions = job.kind() == Job.Kind.SUGGEST_TAGS || job.kind() == Job.Kind.READ_IDLE_TIMES
-                ? List.of()
-                : job.arguments().stream().map(ExpressionParser::parse).toList();
+        List<Expression> expressions =
+                job.getExpressions().stream().map(ExpressionParser::parse).toList();
         List<Plan> plans = job.getValueCount() == 0
                 ? List.of()
                 : expressions.stream().map(Plan::compile).toList();
@@ -43,14 +43,16 @@ record CompiledJob(Job job, List<Plan> plans, List<Operand> operands, boolean re
         TagSet tags = TagSet.of(new Expression.Or(
                 operands.stream().<Expression>map(Operand::term).toList()));
         List<String> prefixes = new ArrayList<>(tags.prefixes());
-        if (job.listedPrefix() != null) {
-            prefixes.add(job.listedPrefix());
+        String listedPrefix = job.findListedPrefix();
+        if (listedPrefix != null) {
+            prefixes.add(listedPrefix);
         }
         return new TagSet(tags.names(), prefixes);
     }
 
     /** Returns whether the job joins the pass of other counts, which reads no staged copy. */
     boolean sharesPass() {
-        return job.kind() == Job.Kind.COUNT && job.committedIds().isEmpty();
+        return job.computation() instanceof Computation.Count
+                && job.committedIds().isEmpty();
     }
 }

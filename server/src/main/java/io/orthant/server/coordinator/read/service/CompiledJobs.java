@@ -6,6 +6,7 @@ import io.orthant.bitmap.evaluation.Plan;
 import io.orthant.bitmap.storage.RangeVersion;
 import io.orthant.bitmap.storage.TagKey;
 import io.orthant.bitmap.storage.UnreadableTagException;
+import io.orthant.server.coordinator.read.protocol.Computation;
 import io.orthant.server.coordinator.read.protocol.Evaluation;
 import io.orthant.server.coordinator.read.protocol.Job;
 import io.orthant.server.coordinator.read.protocol.OperationDigest;
@@ -100,8 +101,8 @@ final class CompiledJobs {
             RangeVersion version = getJobView(compiled, view, stagedViews).data();
             int planCount = compiled.plans().size();
             int offset = valueIndex;
-            switch (compiled.job().kind()) {
-                case COUNT -> {
+            switch (compiled.job().computation()) {
+                case Computation.Count _ -> {
                     if (compiled.sharesPass()) {
                         System.arraycopy(counts, countIndex, values, valueIndex, planCount);
                         countIndex += planCount;
@@ -111,28 +112,26 @@ final class CompiledJobs {
                                 ownCounts -> System.arraycopy(ownCounts, 0, values, offset, planCount));
                     }
                 }
-                case OVERLAP ->
+                case Computation.Overlap _ ->
                     task.addStep(Evaluator.startOverlaps(compiled.plans(), version, interval), matrix -> {
                         for (int row = 0; row < planCount; row++) {
                             System.arraycopy(matrix[row], 0, values, offset + row * planCount, planCount);
                         }
                     });
-                case SUGGEST_TAGS ->
-                    tagNames =
-                            NearMatches.findInVersion(compiled.job().arguments().getFirst(), version);
-                case MEASURE_SAVE ->
+                case Computation.SuggestTags(String tag) -> tagNames = NearMatches.findInVersion(tag, version);
+                case Computation.MeasureSave _ ->
                     SaveCost.estimateHeapBytes(
                             task,
                             compiled.plans().getFirst(),
                             version,
                             interval,
                             byteCount -> values[offset] += byteCount);
-                case READ_FENCE -> {
+                case Computation.ReadFence _ -> {
                     long[] fence = RestoreFence.fromMetadata(view.metadata()).toValues();
                     System.arraycopy(fence, 0, values, valueIndex, fence.length);
                 }
-                case READ_IDLE_TIMES -> tagNames = readIdleTimes(compiled.job(), view, values, offset);
-                case CHECK_TAGS -> {}
+                case Computation.ReadIdleTimes page -> tagNames = readIdleTimes(page, view, values, offset);
+                case Computation.CheckTags _ -> {}
             }
             valueIndex += compiled.job().getValueCount();
             operandCheck.addOperands(task, compiled.getCheckedOperands(), version);
@@ -167,10 +166,11 @@ final class CompiledJobs {
         return found.isFoundByOperand;
     }
 
-    private static List<String> readIdleTimes(Job job, ReadView view, long[] values, int offset) {
+    private static List<String> readIdleTimes(
+            Computation.ReadIdleTimes page, ReadView view, long[] values, int offset) {
         List<TagKey> keys = view.data()
-                .streamTags(job.arguments().getFirst(), job.arguments().getLast())
-                .limit(job.getValueCount())
+                .streamTags(page.prefix(), page.fromTag())
+                .limit(page.getValueCount())
                 .toList();
         long openSeconds = (view.clockMillis() - RestoreFence.readOpeningClock(view.metadata())) / 1000;
         for (int index = 0; index < keys.size(); index++) {

@@ -1,6 +1,7 @@
 package io.orthant.server.coordinator.read.service;
 
 import io.orthant.bitmap.expression.Expression;
+import io.orthant.server.coordinator.read.protocol.Computation;
 import io.orthant.server.coordinator.read.protocol.Job;
 import io.orthant.server.coordinator.read.protocol.Operand;
 import io.orthant.server.coordinator.read.protocol.OperationDigest;
@@ -38,7 +39,7 @@ final class DigestBuilder {
                 builder.addOperation(operand.getName(), versions.getOperationId(operand.getName()));
             }
         }
-        String listedPrefix = compiled.job().listedPrefix();
+        String listedPrefix = compiled.job().findListedPrefix();
         if (listedPrefix != null) {
             versions.forEachRecord(listedPrefix, builder::addOperation);
         }
@@ -46,7 +47,7 @@ final class DigestBuilder {
             versions.userAddingIds().forEach(operationId -> builder.addOperation("", operationId));
         }
         return new OperationDigest(
-                Boolean.TRUE.equals(compiled.job().reportsResolvedPrefix())
+                compiled.job().computation() instanceof Computation.Count count && count.reportsResolvedPrefix()
                         ? applied.computeResolvedPrefixId()
                         : versions.completedId(),
                 builder.omittedId,

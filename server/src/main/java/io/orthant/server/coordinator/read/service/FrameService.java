@@ -1,6 +1,7 @@
 package io.orthant.server.coordinator.read.service;
 
 import io.orthant.bitmap.IdInterval;
+import io.orthant.server.coordinator.read.protocol.Computation;
 import io.orthant.server.coordinator.read.protocol.Job;
 import io.orthant.server.coordinator.read.protocol.PinnedVersion;
 import io.orthant.server.coordinator.read.protocol.Request;
@@ -168,7 +169,7 @@ public final class FrameService {
         Job job = frame.jobs().getFirst();
         PinnedVersion key = new PinnedVersion(interval, view.appliedIndex());
         pins.pinVersion(job.pinId(), key, view.data());
-        if (job.kind() == Job.Kind.CHECK_TAGS) {
+        if (job.computation() instanceof Computation.CheckTags) {
             pins.pinStreams(job.pinId(), key, view.streams());
         }
     }

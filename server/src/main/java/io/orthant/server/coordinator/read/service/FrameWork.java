@@ -57,8 +57,8 @@ final class FrameWork {
         jobs = frame.jobs();
         long byteCount = 0;
         for (Job job : jobs) {
-            for (String argument : job.arguments()) {
-                byteCount += CompiledJob.estimateBytes(argument);
+            for (String expression : job.getExpressions()) {
+                byteCount += CompiledJob.estimateBytes(expression);
             }
         }
         compiledBytes = byteCount;

@@ -18,10 +18,10 @@ final class PlanCache {
     private final AtomicReferenceArray<@Nullable CompiledJob> entries = new AtomicReferenceArray<>(ENTRY_COUNT);
 
     CompiledJob compileJob(Job job) {
-        if (job.arguments().size() != 1 || job.arguments().getFirst().length() > MAX_TEXT_LENGTH) {
+        if (job.getExpressions().size() != 1 || job.getExpressions().getFirst().length() > MAX_TEXT_LENGTH) {
             return CompiledJob.compile(job);
         }
-        int index = Math.floorMod(job.arguments().getFirst().hashCode(), ENTRY_COUNT);
+        int index = Math.floorMod(job.getExpressions().getFirst().hashCode(), ENTRY_COUNT);
         CompiledJob entry = entries.get(index);
         if (entry == null || !entry.job().equals(job)) {
             entry = CompiledJob.compile(job);

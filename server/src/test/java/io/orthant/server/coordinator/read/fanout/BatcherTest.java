@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.orthant.bitmap.IdInterval;
 import io.orthant.server.codec.RecordCodec;
+import io.orthant.server.coordinator.read.protocol.Computation;
 import io.orthant.server.coordinator.read.protocol.Job;
 import io.orthant.server.coordinator.read.protocol.Scope;
 import io.orthant.server.coordinator.read.quorum.Batch;
@@ -21,7 +22,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class BatcherTest {
     private static final int PIPELINE_DEPTH = 2;
     private static final Query QUERY = new Query(
-            new Job(Job.Kind.COUNT, List.of("a"), 0, Job.NO_PIN),
+            new Job(new Computation.Count("a")),
             Scope.of(IdInterval.ALL),
             Query.Mode.SHARED,
             Long.MAX_VALUE / 2,

@@ -6,6 +6,7 @@ import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.orthant.bitmap.IdInterval;
 import io.orthant.server.codec.RecordCodec;
 import io.orthant.server.coordinator.read.ReadMessages;
+import io.orthant.server.coordinator.read.protocol.Computation;
 import io.orthant.server.coordinator.read.protocol.Job;
 import io.orthant.server.coordinator.read.protocol.Message;
 import io.orthant.server.coordinator.read.protocol.Request;
@@ -133,7 +134,7 @@ class DelegateHedgeRuleTest {
     }
 
     private List<HedgePolicy.Attempt> startRound(List<String> nodeIds) {
-        Job job = new Job(Job.Kind.COUNT, List.of("a"), 0, Job.NO_PIN);
+        Job job = new Job(new Computation.Count("a"));
         Scope scope = Scope.of(IdInterval.ALL);
         HedgePolicy.Attempts attempts = policy.createAttempts(
                 new Batch(new Query(job, scope, Query.Mode.SHARED, Long.MAX_VALUE / 2, () -> false, _ -> {})));

@@ -13,6 +13,7 @@ import io.orthant.bitmap.ids.UpdateBatch;
 import io.orthant.bitmap.memory.NativeHeap;
 import io.orthant.bitmap.storage.RangeStore;
 import io.orthant.bitmap.storage.RangeVersion;
+import io.orthant.server.coordinator.read.protocol.Computation;
 import io.orthant.server.coordinator.read.protocol.Evaluation;
 import io.orthant.server.coordinator.read.protocol.Job;
 import io.orthant.server.replica.range.ReadView;
@@ -69,7 +70,7 @@ class TagRangeSlicingTest {
     @Test
     void theCheckForUnknownTagsIsSliced() {
         CompiledJobs jobs = new CompiledJobs(
-                List.of(new Job(Job.Kind.CHECK_TAGS, List.of(EXPRESSION), OPERAND_COUNT, Job.NO_PIN)), new PlanCache());
+                List.of(new Job(new Computation.CheckTags(List.of(EXPRESSION), null), OPERAND_COUNT)), new PlanCache());
         ReadView view = new ReadView(
                 null, 1, 1, version, Map.of(), TagVersions.EMPTY, TagOperationRegistry.EMPTY, StreamTable.EMPTY, 0);
         List<Evaluation> evaluations = new ArrayList<>();

@@ -1,0 +1,70 @@
+package io.orthant.server.coordinator.read.protocol;
+
+import io.orthant.server.replica.range.RestoreFence;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** What each range computes for a {@link Job}. The result is a fixed number of values, which are summed over the ranges. */
+public sealed interface Computation {
+    /** Returns the expressions that the ranges compile. The coordinator has validated them. */
+    default List<String> expressions() {
+        return List.of();
+    }
+
+    default int getValueCount() {
+        return switch (this) {
+            case Count count -> count.expressions().size();
+            case Overlap(List<String> expressions) -> expressions.size() * expressions.size();
+            case MeasureSave _ -> 1;
+            case ReadFence _ -> RestoreFence.getValueCount();
+            case ReadIdleTimes _ -> ReadIdleTimes.PAGE_SIZE;
+            case CheckTags _, SuggestTags _ -> 0;
+        };
+    }
+
+    /**
+     * One value per expression: its number of users.
+     *
+     * @param reportsResolvedPrefix if true, the {@code completedId} of a digest also covers what its range alone has resolved.
+     *     The job must then read all ranges
+     */
+    record Count(List<String> expressions, boolean reportsResolvedPrefix) implements Computation {
+        public Count(List<String> expressions) {
+            this(List.copyOf(expressions), false);
+        }
+
+        public Count(String expression) {
+            this(List.of(expression), false);
+        }
+    }
+
+    /** One value per pair of expressions, row by row. */
+    record Overlap(List<String> expressions) implements Computation {}
+
+    /**
+     * No values: only the check for missing tags, and pinning.
+     *
+     * @param listedPrefix unless null, later requests read all tags with this prefix from the pinned versions
+     */
+    record CheckTags(List<String> expressions, @Nullable String listedPrefix) implements Computation {}
+
+    /** The names of tags that resemble {@code tag}. */
+    record SuggestTags(String tag) implements Computation {}
+
+    /** One value: the heap that saving {@code expression} as a tag would take. */
+    record MeasureSave(String expression) implements Computation {
+        @Override
+        public List<String> expressions() {
+            return List.of(expression);
+        }
+    }
+
+    /** The values of the range's {@link RestoreFence}. */
+    record ReadFence() implements Computation {}
+
+    /** A page of the tag names of {@code prefix}, and the idle seconds of each as its value. */
+    record ReadIdleTimes(String prefix, String fromTag) implements Computation {
+        /** Keeps the replies of 1,000 ranges within some tens of MB. */
+        public static final int PAGE_SIZE = 512;
+    }
+}
