@@ -1,0 +1,164 @@
+package io.orthant.bitmap.values;
+
+import static io.orthant.bitmap.Decimals.NO_VALUE;
+
+import io.orthant.bitmap.Decimals;
+import io.orthant.bitmap.IdInterval;
+import io.orthant.bitmap.kernel.Bitsets;
+import io.orthant.bitmap.memory.NativeHeap;
+import io.orthant.bitmap.values.ValueBlock.Layout;
+
+/**
+ * Edits one {@link ValueBlock} at a time. Each edit returns the row's previous millionths, or {@link Decimals#NO_VALUE}.
+ *
+ * <p>A new member takes a slot of its group's gap. A group without a gap moves to the free end, with a larger one. The editor
+ * rewrites the block if the free end is used up, a value needs another width or scale, or the block is shared. Each rewrite leaves
+ * gaps in proportion to the members, so an edit takes amortized constant time.
+ */
+public final class ValueEditor {
+    private static final int GROWTH_DIVISOR = 4;
+
+    /** A block shrinks once its members take less than this part of its slots. */
+    private static final int SHRINK_DIVISOR = 4;
+
+    private static final int MIN_SHRINKING_CAPACITY = 64;
+
+    private final NativeHeap heap;
+    private final ValueBlock block = new ValueBlock();
+    private boolean isShared;
+
+    public ValueEditor(NativeHeap heap) {
+        this.heap = heap;
+    }
+
+    /** Takes over the caller's reference to {@code address}, until {@link #finishBlock}. */
+    public void openBlock(long address) {
+        block.open(address);
+        isShared = heap.isShared(address);
+    }
+
+    /** Returns the edited block, and passes its reference to the caller. */
+    public long finishBlock() {
+        if (block.getSlotCapacity() > MIN_SHRINKING_CAPACITY
+                && block.getMemberCount() < block.getSlotCapacity() / SHRINK_DIVISOR) {
+            rewriteBlock(0, block.getFormat());
+        }
+        return block.getAddress();
+    }
+
+    /** Gives a new member the value 1, and leaves an existing one as it is. */
+    public long addRow(int row) {
+        int slot = findSlot(row);
+        return slot >= 0 ? getValue(slot) : writeValue(row, slot, Decimals.ONE);
+    }
+
+    public long putValue(int row, long millionths) {
+        return writeValue(row, findSlot(row), millionths);
+    }
+
+    /** Changes nothing if the sum is not {@link Decimals#isValid}. */
+    public long incrementValue(int row, long millionths) {
+        int slot = findSlot(row);
+        long oldValue = slot < 0 ? 0 : getValue(slot);
+        return Decimals.isValid(oldValue + millionths) ? writeValue(row, slot, oldValue + millionths) : oldValue;
+    }
+
+    public long removeRow(int row) {
+        int slot = findSlot(row);
+        if (slot < 0) {
+            return NO_VALUE;
+        }
+        if (isShared) {
+            rewriteBlock(row, block.getFormat());
+            slot = block.findSlot(row);
+        }
+        long oldValue = getValue(slot);
+        int group = row >>> block.getLayout().groupShift;
+        int end = block.getEnd(group) - 1;
+        block.copySlots(slot, block, slot + 1, end - slot);
+        block.setEnd(group, end);
+        if (block.getLayout() == Layout.BITSET) {
+            Bitsets.clearBit(block.getMembersAddress(), row);
+        }
+        block.setMemberCount(block.getMemberCount() - 1);
+        return oldValue;
+    }
+
+    private int findSlot(int row) {
+        return block.coversRow(row) ? block.findSlot(row) : -1;
+    }
+
+    private long getValue(int slot) {
+        return block.getUnits(slot) * Decimals.getUnit(block.getScale());
+    }
+
+    private long writeValue(int row, int foundSlot, long millionths) {
+        long oldValue = foundSlot < 0 ? NO_VALUE : getValue(foundSlot);
+        if (oldValue == millionths) {
+            return oldValue;
+        }
+        long unit = Decimals.getUnit(block.getScale());
+        long units = millionths / unit;
+        int slot = foundSlot;
+        if (isShared
+                || units * unit != millionths
+                || Decimals.findWidth(0, Math.abs(units)) > block.getWidth()
+                || !block.coversRow(row)) {
+            rewriteBlock(row, block.getFormat().includeValue(millionths));
+            units = millionths / Decimals.getUnit(block.getScale());
+            slot = block.findSlot(row);
+        }
+        slot = slot < 0 ? insertRow(row, ~slot) : slot;
+        block.putUnits(slot, units);
+        if (Math.abs(units) > block.getMagnitude()) {
+            block.setMagnitude(Math.abs(units));
+        }
+        return oldValue;
+    }
+
+    /** Returns the slot of the new member, which is {@code insertionSlot} unless its group has to move. */
+    private int insertRow(int row, int insertionSlot) {
+        int group = row >>> block.getLayout().groupShift;
+        int slot = insertionSlot;
+        if (block.getEnd(group) == block.getLimit(group)) {
+            if (!tryGrowGroup(group)) {
+                rewriteBlock(row, block.getFormat());
+            }
+            return insertRow(row, ~block.findSlot(row));
+        }
+        int end = block.getEnd(group);
+        if (slot < end) {
+            block.copySlots(slot + 1, block, slot, end - slot);
+        }
+        block.setEnd(group, end + 1);
+        block.putMember(slot, row);
+        return slot;
+    }
+
+    /** The last group grows where it is, so ascending rows move nothing. */
+    private boolean tryGrowGroup(int group) {
+        int start = block.getStart(group);
+        int count = block.getEnd(group) - start;
+        int newStart = block.getLimit(group) == block.getUsedSlotCount() ? start : block.getUsedSlotCount();
+        int capacity =
+                block.getLayout().limitSlots(count + count / GROWTH_DIVISOR + ValueBlockBuilder.MIN_GROUP_CAPACITY);
+        if (capacity > block.getSlotCapacity() - newStart) {
+            return false;
+        }
+        if (newStart != start) {
+            block.copySlots(newStart, block, start, count);
+        }
+        block.setGroup(group, newStart, newStart + count, newStart + capacity);
+        block.setUsedSlotCount(newStart + capacity);
+        return true;
+    }
+
+    /** Replaces the block by an unshared one with gaps, which covers {@code row}. */
+    private void rewriteBlock(int row, ValueFormat format) {
+        int tileCount = Math.max(block.getTileCount(), (row >>> IdInterval.CHUNK_BITS) + 1);
+        long copy = ValueBlockBuilder.copyBlock(heap, block, tileCount, format, true);
+        heap.release(block.getAddress());
+        block.open(copy);
+        isShared = false;
+    }
+}
