@@ -16,6 +16,7 @@ import io.orthant.server.recovery.RecoveryCoordinator;
 import io.orthant.server.replica.ReplicaHost;
 import io.orthant.server.replica.range.LocalReplicas;
 import io.orthant.server.replica.voters.VoterReporter;
+import io.orthant.server.rpc.FailureDetector;
 import io.orthant.server.runtime.Disk;
 import io.orthant.server.runtime.Environment;
 import io.orthant.server.security.TokenRegistry;
@@ -43,6 +44,7 @@ public final class NodeCore {
     private final Placement placement;
     private final RecoveryCoordinator recovery;
     private final TokenRegistry tokens;
+    private final FailureDetector detector;
     private final QueryCoordinator queries;
     private final WriteCoordinator writes;
     private final TagCoordinator tagOperations;
@@ -61,11 +63,12 @@ public final class NodeCore {
                 .filter(node -> node.state() != NodeState.DEAD || node.nodeId().equals(environment.nodeId()))
                 .map(NodeInfo::nodeId)
                 .toList());
+        detector = new FailureDetector(environment, transport);
         if (options.usesRelays()) {
-            queries = new QueryCoordinator(environment, transport, replicas, view, FanOut.FORWARD_TREE);
+            queries = new QueryCoordinator(environment, transport, detector, replicas, view, FanOut.FORWARD_TREE);
             writes = new WriteCoordinator(environment, transport, replicas, view, 1);
         } else {
-            queries = new QueryCoordinator(environment, transport, replicas, view);
+            queries = new QueryCoordinator(environment, transport, detector, replicas, view);
             writes = new WriteCoordinator(environment, transport, replicas, view);
         }
         tagOperations = new TagCoordinator(environment, replicas, queries, writes);
@@ -86,6 +89,7 @@ public final class NodeCore {
         tokens.start(disk);
         replicas.setClusterId(placement.getView().getClusterId());
         replicas.start(task -> placement.runAfterDuplicateCheck(() -> replicaActivator.execute(task)), catchUpTimeout);
+        detector.start();
         queries.start();
         writes.start();
         tagOperations.start();

@@ -51,6 +51,7 @@ import io.orthant.server.placement.cluster.ClusterView;
 import io.orthant.server.replica.range.LocalReplicas;
 import io.orthant.server.replica.range.RestoreFence;
 import io.orthant.server.replica.streams.StreamTable;
+import io.orthant.server.rpc.FailureDetector;
 import io.orthant.server.runtime.Environment;
 import io.orthant.server.runtime.EventLoop;
 import io.orthant.server.runtime.FairQuota;
@@ -108,14 +109,24 @@ public final class QueryCoordinator {
     private final Counter refusalCounter;
     private final FairQuota exports;
 
-    public QueryCoordinator(Environment environment, Transport transport, LocalReplicas replicas, ClusterView view) {
-        this(environment, transport, replicas, view, FanOut.DEFAULT);
+    public QueryCoordinator(
+            Environment environment,
+            Transport transport,
+            FailureDetector detector,
+            LocalReplicas replicas,
+            ClusterView view) {
+        this(environment, transport, detector, replicas, view, FanOut.DEFAULT);
     }
 
     public QueryCoordinator(
-            Environment environment, Transport transport, LocalReplicas replicas, ClusterView view, FanOut fanOut) {
+            Environment environment,
+            Transport transport,
+            FailureDetector detector,
+            LocalReplicas replicas,
+            ClusterView view,
+            FanOut fanOut) {
         loop = environment.loop();
-        RpcClient rpc = new RpcClient(environment, transport);
+        RpcClient rpc = new RpcClient(environment, transport, detector);
         services = new ReadContext.Services(
                 environment,
                 transport,

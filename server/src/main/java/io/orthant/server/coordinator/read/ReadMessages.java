@@ -1,6 +1,7 @@
 package io.orthant.server.coordinator.read;
 
 import io.orthant.server.coordinator.read.protocol.Message;
+import io.orthant.server.rpc.FailureDetector;
 import java.util.List;
 
 /** The messages of the read protocol. */
@@ -10,8 +11,8 @@ public final class ReadMessages {
             Message.Reply.class,
             Message.StallNotice.class,
             Message.Cancel.class,
-            Message.Ping.class,
-            Message.Pong.class,
+            FailureDetector.Ping.class,
+            FailureDetector.Pong.class,
             Message.RenewPin.class,
             Message.ReleasePin.class,
             Message.KeepVersions.class,

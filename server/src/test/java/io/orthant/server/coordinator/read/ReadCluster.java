@@ -25,6 +25,7 @@ import io.orthant.server.placement.cluster.RangeInfo;
 import io.orthant.server.replica.ReplicaHost;
 import io.orthant.server.replica.protocol.ReplicaMessages;
 import io.orthant.server.replica.range.LocalReplicas;
+import io.orthant.server.rpc.FailureDetector;
 import io.orthant.server.runtime.Environment;
 import io.orthant.server.simulated.*;
 import io.orthant.server.transport.Transport;
@@ -238,8 +239,11 @@ final class ReadCluster {
                 isAutomatic);
         ReplicaHost replicas = new ReplicaHost(environment, transport);
         Placement placement = new Placement(environment, transport, replicas, options);
+        FailureDetector detector = new FailureDetector(environment, transport);
+        detector.start();
         WriteCoordinator writes = new WriteCoordinator(environment, transport, replicas, placement.getView());
-        QueryCoordinator queries = new QueryCoordinator(environment, transport, replicas, placement.getView(), fanOut);
+        QueryCoordinator queries =
+                new QueryCoordinator(environment, transport, detector, replicas, placement.getView(), fanOut);
         TagCoordinator tags = new TagCoordinator(environment, replicas, queries, writes);
         environment.loop().execute(() -> {
             placement.start();

@@ -6,6 +6,7 @@ import io.orthant.server.coordinator.read.fanout.FanOut;
 import io.orthant.server.coordinator.read.protocol.Message;
 import io.orthant.server.coordinator.read.protocol.Request;
 import io.orthant.server.coordinator.write.protocol.WriteMessages;
+import io.orthant.server.rpc.FailureDetector;
 import io.orthant.server.simulated.*;
 import io.orthant.server.simulated.Simulation;
 import java.time.Duration;
@@ -91,7 +92,7 @@ class ZoneLossTest {
             }
             if (message instanceof Message.Call call && call.request() instanceof Request.Delegate request) {
                 delegates.add(new Delegate(receiver, request.role()));
-            } else if (message instanceof Message.Ping || message instanceof WriteMessages.LeaderProbe) {
+            } else if (message instanceof FailureDetector.Ping || message instanceof WriteMessages.LeaderProbe) {
                 probeCountsByNodeId.merge(receiver, 1, Integer::sum);
             } else if (message instanceof Message.StallNotice) {
                 stallNoticeCount++;

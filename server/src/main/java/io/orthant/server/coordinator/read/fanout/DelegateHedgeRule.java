@@ -5,7 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import io.orthant.server.coordinator.read.quorum.Batch;
 import io.orthant.server.coordinator.read.quorum.HedgePolicy;
 import io.orthant.server.coordinator.read.quorum.HedgeRule;
-import io.orthant.server.coordinator.read.rpc.FailureDetector;
+import io.orthant.server.rpc.FailureDetector;
 
 /**
  * Replaces a delegate that does not answer probes. A substitute starts its own rounds, which share no frame with the others,

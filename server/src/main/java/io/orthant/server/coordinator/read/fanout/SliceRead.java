@@ -4,7 +4,7 @@ import io.orthant.bitmap.IdInterval;
 import io.orthant.server.coordinator.read.protocol.JobResult;
 import io.orthant.server.coordinator.read.protocol.Response;
 import io.orthant.server.coordinator.read.quorum.HedgePolicy.Attempt;
-import io.orthant.server.coordinator.read.rpc.FailureDetector.Reachability;
+import io.orthant.server.rpc.FailureDetector.Reachability;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;

@@ -15,11 +15,6 @@ public sealed interface Message {
 
     record Cancel(long callId) implements Message {}
 
-    /** A probe of the failure detector; {@code sentNanos} is on the sender's clock. */
-    record Ping(long sentNanos) implements Message {}
-
-    record Pong(long sentNanos) implements Message {}
-
     /** Restarts the expiry period of the versions that are pinned under {@code pinId}. */
     record RenewPin(long pinId) implements Message {}
 

@@ -1,9 +1,9 @@
 package io.orthant.server.coordinator.read.quorum;
 
 import io.micrometer.core.instrument.Counter;
-import io.orthant.server.coordinator.read.rpc.FailureDetector;
 import io.orthant.server.coordinator.read.rpc.RpcClient;
 import io.orthant.server.placement.cluster.ClusterView;
+import io.orthant.server.rpc.FailureDetector;
 import io.orthant.server.rpc.Ticker;
 import io.orthant.server.runtime.Environment;
 import io.orthant.server.runtime.EventLoop;

@@ -2,7 +2,7 @@ package io.orthant.server.coordinator.read.quorum;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import io.orthant.server.coordinator.read.rpc.FailureDetector;
+import io.orthant.server.rpc.FailureDetector;
 
 /**
  * Hedges a frame to a replica's node. A node is late relative to the others in the same round, so a burst or an expensive

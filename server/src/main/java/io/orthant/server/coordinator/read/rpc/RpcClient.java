@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import io.orthant.server.coordinator.read.protocol.Message;
 import io.orthant.server.coordinator.read.protocol.Request;
 import io.orthant.server.coordinator.read.protocol.Response;
+import io.orthant.server.rpc.FailureDetector;
 import io.orthant.server.rpc.Ticker;
 import io.orthant.server.runtime.Environment;
 import io.orthant.server.runtime.EventLoop;
@@ -94,16 +95,15 @@ public final class RpcClient {
     /** Starts at random, since a reply to a call from before a restart would pass as fresh evidence (I4). */
     private long nextCallId;
 
-    public RpcClient(Environment environment, Transport transport) {
+    public RpcClient(Environment environment, Transport transport, FailureDetector detector) {
         this.loop = environment.loop();
         this.transport = transport;
-        ticker = new Ticker(loop);
-        detector = new FailureDetector(environment, transport, ticker);
+        ticker = detector.getTicker();
+        this.detector = detector;
     }
 
     public void start(RandomGenerator random) {
         nextCallId = random.nextLong() >>> 2;
-        detector.start();
         transport.register(Message.Reply.class, (sender, reply) -> {
             PendingCall call = findAnsweredCall(sender, reply.callId());
             if (call != null) {
@@ -118,7 +118,6 @@ public final class RpcClient {
             }
         });
         transport.addDisconnectListener(nodeId -> {
-            detector.recordDisconnect(nodeId);
             for (PendingCall call : pendingCalls.values()) {
                 if (call.nodeId.equals(nodeId)) {
                     call.refuseLater();

@@ -16,6 +16,7 @@ import io.orthant.server.coordinator.read.quorum.Batch;
 import io.orthant.server.coordinator.read.quorum.HedgePolicy;
 import io.orthant.server.coordinator.read.quorum.Query;
 import io.orthant.server.coordinator.read.rpc.RpcClient;
+import io.orthant.server.rpc.FailureDetector;
 import io.orthant.server.simulated.*;
 import io.orthant.server.simulated.SimulatedProcess;
 import io.orthant.server.simulated.Simulation;
@@ -118,7 +119,7 @@ class DelegateHedgeRuleTest {
     void probesOfALateDelegateBackOff() {
         List<Record> probes = new ArrayList<>();
         simulation.getNetwork().setObserver((_, receiver, _, message, _) -> {
-            if (receiver.equals("n1") && message instanceof Message.Ping) {
+            if (receiver.equals("n1") && message instanceof FailureDetector.Ping) {
                 probes.add(message);
             }
         });
@@ -150,7 +151,9 @@ class DelegateHedgeRuleTest {
 
     private RpcClient startNode(String nodeId) {
         SimulatedProcess process = simulation.addMachine(nodeId).startProcess();
-        RpcClient client = new RpcClient(process.getEnvironment(), process.getTransport());
+        FailureDetector detector = new FailureDetector(process.getEnvironment(), process.getTransport());
+        detector.start();
+        RpcClient client = new RpcClient(process.getEnvironment(), process.getTransport(), detector);
         client.start(process.getEnvironment().random());
         return client;
     }

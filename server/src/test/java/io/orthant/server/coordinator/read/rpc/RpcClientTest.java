@@ -6,6 +6,7 @@ import io.orthant.server.codec.RecordCodec;
 import io.orthant.server.coordinator.read.ReadMessages;
 import io.orthant.server.coordinator.read.protocol.Request;
 import io.orthant.server.coordinator.read.protocol.Response;
+import io.orthant.server.rpc.FailureDetector;
 import io.orthant.server.runtime.EventLoop;
 import io.orthant.server.simulated.SimulatedProcess;
 import io.orthant.server.simulated.Simulation;
@@ -134,7 +135,9 @@ class RpcClientTest {
     }
 
     private static RpcClient startClient(SimulatedProcess process) {
-        RpcClient client = new RpcClient(process.getEnvironment(), process.getTransport());
+        FailureDetector detector = new FailureDetector(process.getEnvironment(), process.getTransport());
+        detector.start();
+        RpcClient client = new RpcClient(process.getEnvironment(), process.getTransport(), detector);
         client.start(process.getEnvironment().random());
         return client;
     }

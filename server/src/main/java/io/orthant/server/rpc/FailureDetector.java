@@ -1,10 +1,8 @@
-package io.orthant.server.coordinator.read.rpc;
+package io.orthant.server.rpc;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.micrometer.core.instrument.Counter;
-import io.orthant.server.coordinator.read.protocol.Message;
-import io.orthant.server.rpc.Ticker;
 import io.orthant.server.runtime.Environment;
 import io.orthant.server.runtime.EventLoop;
 import io.orthant.server.transport.Transport;
@@ -12,7 +10,7 @@ import java.util.HashMap;
 import java.util.Map;
 
 /**
- * Tells which nodes reads should avoid. It probes only nodes that are late, so a healthy cluster pays nothing.
+ * Tells which nodes reads and writes should avoid. It probes only nodes that are late, so a healthy cluster pays nothing.
  *
  * <p>A node is <em>suspected</em> after a late probe, a broken connection or a lost hedge, and until two probes in a row
  * are on time. That is only a preference: a suspected node is still asked when a majority needs it. A node is
@@ -32,7 +30,7 @@ public final class FailureDetector {
     private static final long RESPONSIVE_PROBE_GAP_NANOS = MILLISECONDS.toNanos(250);
 
     /** About the cost of restarting a wide breakdown. */
-    static final long STOPPED_NANOS = MILLISECONDS.toNanos(250);
+    public static final long STOPPED_NANOS = MILLISECONDS.toNanos(250);
 
     private static final long DOWN_NANOS = MILLISECONDS.toNanos(1_500);
 
@@ -45,6 +43,11 @@ public final class FailureDetector {
 
     private static final int RECOVERY_PROBE_COUNT = 2;
     private static final long NEVER = Long.MIN_VALUE;
+
+    /** A probe; {@code sentNanos} is on the sender's clock. */
+    public record Ping(long sentNanos) {}
+
+    public record Pong(long sentNanos) {}
 
     /** From the best to the worst. */
     public enum Health {
@@ -95,19 +98,24 @@ public final class FailureDetector {
     private final Map<String, Peer> peers = new HashMap<>();
     private long timeoutNanos = MIN_TIMEOUT_NANOS;
 
-    FailureDetector(Environment environment, Transport transport, Ticker ticker) {
+    public FailureDetector(Environment environment, Transport transport) {
         this.loop = environment.loop();
         this.transport = transport;
-        this.ticker = ticker;
+        ticker = new Ticker(loop);
         suspicionCounter = environment.metrics().counter("orthant.read.suspicions");
     }
 
-    void start() {
+    public void start() {
+        transport.addDisconnectListener(this::recordDisconnect);
         transport.register(
-                Message.Ping.class,
-                (sender, ping) ->
-                        transport.send(sender, Transport.Lane.INTERACTIVE, new Message.Pong(ping.sentNanos())));
-        transport.register(Message.Pong.class, this::handlePong);
+                Ping.class,
+                (sender, ping) -> transport.send(sender, Transport.Lane.INTERACTIVE, new Pong(ping.sentNanos())));
+        transport.register(Pong.class, this::handlePong);
+    }
+
+    /** Silence is measured only while this ticker has a poller. */
+    public Ticker getTicker() {
+        return ticker;
     }
 
     public boolean isSuspected(String nodeId) {
@@ -172,7 +180,7 @@ public final class FailureDetector {
     }
 
     /** Probes a node that has an old request, which may just be expensive. */
-    void probeBusyNode(String nodeId, long requestAgeNanos) {
+    public void probeBusyNode(String nodeId, long requestAgeNanos) {
         Peer peer = getPeer(nodeId);
         boolean isResponsive = loop.getNanoTime() - peer.lastHeardNanos < MIN_PROBE_GAP_NANOS;
         sendProbe(
@@ -208,20 +216,20 @@ public final class FailureDetector {
                 && loop.getNanoTime() - peer.penaltyEndNanos < RECURRENCE_NANOS;
     }
 
-    void recordDisconnect(String nodeId) {
+    public void recordDisconnect(String nodeId) {
         Peer peer = getPeer(nodeId);
         markSuspected(peer);
         peer.isDisconnected = true;
     }
 
-    void recordMessage(String nodeId) {
+    public void recordMessage(String nodeId) {
         Peer peer = getPeer(nodeId);
         peer.lastHeardNanos = loop.getNanoTime();
         peer.silentSince = NEVER;
         peer.isDisconnected = false;
     }
 
-    private void handlePong(String sender, Message.Pong pong) {
+    private void handlePong(String sender, Pong pong) {
         recordMessage(sender);
         Peer peer = getPeer(sender);
         long roundTripNanos = peer.lastHeardNanos - pong.sentNanos();
@@ -263,7 +271,7 @@ public final class FailureDetector {
         if (peer.silentSince == NEVER) {
             peer.silentSince = ticker.getObservedNanos();
         }
-        transport.send(nodeId, Transport.Lane.INTERACTIVE, new Message.Ping(now));
+        transport.send(nodeId, Transport.Lane.INTERACTIVE, new Ping(now));
     }
 
     private void markSuspected(Peer peer) {
