@@ -154,7 +154,7 @@ final class RestoreRun {
                 .filter(target -> !target.interval().contains(userId))
                 .toList();
         return new Message.Call(
-                callId, timeoutNanos, new Request.Frame(frame.jobs(), frame.bounds(), frame.isBulk(), targets));
+                callId, timeoutNanos, new Request.Frame(frame.jobs(), frame.bounds(), frame.costClass(), targets));
     }
 
     private void createBackup() {

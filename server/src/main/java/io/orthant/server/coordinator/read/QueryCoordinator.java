@@ -16,6 +16,7 @@ import io.orthant.client.api.TagsResponse;
 import io.orthant.client.api.UsersResponse;
 import io.orthant.server.coordinator.read.admission.ClientQueues;
 import io.orthant.server.coordinator.read.admission.JobAdmission;
+import io.orthant.server.coordinator.read.admission.QueryTicket;
 import io.orthant.server.coordinator.read.breakdown.IdleTimes;
 import io.orthant.server.coordinator.read.breakdown.TagReport;
 import io.orthant.server.coordinator.read.context.CheckedJob;
@@ -63,6 +64,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.IntConsumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -398,24 +400,18 @@ public final class QueryCoordinator {
     private <T> CompletableFuture<T> submitRequest(
             ReadOptions options, boolean isCheap, Function<ReadContext, CompletableFuture<T>> reader) {
         CompletableFuture<T> result = new CompletableFuture<>();
-        ReadContext context = createContext(options, result);
+        Supplier<OrthantException> refusalFactory =
+                () -> createRefusal("this client has more queries in progress than the cluster can answer in time");
+        QueryTicket ticket = new QueryTicket(clientQueues, services, options, isCheap, result::isDone, refusalFactory);
         if (isCheap) {
             services.environment().workers().getScheduler().recordCount();
         }
-        ClientQueues.Query query = new ClientQueues.Query(
-                context.deadlineNanos(),
-                result::isDone,
-                endListener -> runRequest(context, reader, result, endListener),
-                () -> {
+        loop.execute(() ->
+                ticket.awaitTurn(() -> runRequest(ticket.getContext(), reader, result, ticket::release), () -> {
                     if (!result.isDone()) {
-                        result.completeExceptionally(createRefusal(
-                                "this client has more queries in progress than the cluster can answer in time"));
+                        result.completeExceptionally(refusalFactory.get());
                     }
-                });
-        loop.execute(() -> clientQueues.submitQuery(
-                new ClientQueues.Key(options.clientId(), isCheap, options.interval()),
-                query,
-                services.view().getNodes().size()));
+                }));
         return result;
     }
 

@@ -9,6 +9,7 @@ import io.orthant.server.coordinator.read.ReadCluster.TestNode;
 import io.orthant.server.coordinator.read.context.ReadOptions;
 import io.orthant.server.coordinator.read.fanout.FanOut;
 import io.orthant.server.coordinator.read.protocol.Computation;
+import io.orthant.server.coordinator.read.protocol.CostClass;
 import io.orthant.server.coordinator.read.protocol.Job;
 import io.orthant.server.coordinator.read.protocol.Message;
 import io.orthant.server.coordinator.read.protocol.Request;
@@ -98,7 +99,9 @@ class ResultMemoryTest {
         for (int clientId = 1; clientId <= CLIENT_COUNT; clientId++) {
             Job job = new Job(new Computation.Overlap(EXPRESSIONS)).withClientId(clientId);
             Message.Call call = new Message.Call(
-                    clientId, TIMEOUT.toNanos(), new Request.Frame(List.of(job), IdInterval.ALL, true, targets));
+                    clientId,
+                    TIMEOUT.toNanos(),
+                    new Request.Frame(List.of(job), IdInterval.ALL, CostClass.BULK, targets));
             sender.process()
                     .getEnvironment()
                     .loop()

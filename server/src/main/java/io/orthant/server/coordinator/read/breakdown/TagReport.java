@@ -15,7 +15,6 @@ import io.orthant.server.coordinator.read.protocol.PinnedVersion;
 import io.orthant.server.coordinator.read.protocol.Request;
 import io.orthant.server.coordinator.read.protocol.Response;
 import io.orthant.server.coordinator.read.protocol.Tile;
-import io.orthant.server.coordinator.read.quorum.Query;
 import io.orthant.server.coordinator.read.service.TagCountService;
 import io.orthant.server.coordinator.read.service.TagTotalsBuilder;
 import io.orthant.server.placement.cluster.ClusterView;
@@ -136,18 +135,16 @@ public record TagReport(CheckedJob check, Request.TagQuery query) {
     }
 
     private CompletableFuture<Totals> readTotals(ReadContext context, int failureCount) {
-        return check.run(context, check.isCheap() ? Query.Mode.ITEMIZED : Query.Mode.BULK, true)
-                .thenCompose(answer -> {
-                    long pinId = answer.read().pinId();
-                    List<Tile> tiles = answer.result().tiles();
-                    return sumCounts(context, pinId, tiles, query).thenCompose(received -> {
-                        context.releasePin(pinId, tiles);
-                        return received instanceof Response.TagTotals totals
-                                ? CompletableFuture.completedFuture(new Totals(totals, answer))
-                                : context.awaitBackoff(failureCount)
-                                        .thenCompose(_ -> readTotals(context, failureCount + 1));
-                    });
-                });
+        return check.runPinned(context).thenCompose(answer -> {
+            long pinId = answer.read().pinId();
+            List<Tile> tiles = answer.result().tiles();
+            return sumCounts(context, pinId, tiles, query).thenCompose(received -> {
+                context.releasePin(pinId, tiles);
+                return received instanceof Response.TagTotals totals
+                        ? CompletableFuture.completedFuture(new Totals(totals, answer))
+                        : context.awaitBackoff(failureCount).thenCompose(_ -> readTotals(context, failureCount + 1));
+            });
+        });
     }
 
     /** Completes on the event loop, with exact totals or a refusal. */

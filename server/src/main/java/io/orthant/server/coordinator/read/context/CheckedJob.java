@@ -7,6 +7,7 @@ import io.orthant.bitmap.expression.TagNames;
 import io.orthant.client.ErrorCode;
 import io.orthant.client.OrthantException;
 import io.orthant.server.coordinator.read.protocol.Computation;
+import io.orthant.server.coordinator.read.protocol.CostClass;
 import io.orthant.server.coordinator.read.protocol.Job;
 import io.orthant.server.coordinator.read.protocol.JobResult;
 import io.orthant.server.coordinator.read.protocol.Operand;
@@ -24,9 +25,9 @@ import org.jspecify.annotations.Nullable;
  * fresh version of every range lacks it.
  *
  * @param operands those to check
- * @param isCheap whether the job may share frames with others, which then wait for it
+ * @param costClass the class of the first attempt
  */
-public record CheckedJob(Job job, List<Operand> operands, boolean isCheap) {
+public record CheckedJob(Job job, List<Operand> operands, CostClass costClass) {
     /** About six typical counts. */
     private static final int MAX_CHEAP_OPERAND_COUNT = 128;
 
@@ -82,7 +83,7 @@ public record CheckedJob(Job job, List<Operand> operands, boolean isCheap) {
         boolean isCheap = estimateCost(expressions) + job.getValueCount() <= MAX_CHEAP_OPERAND_COUNT
                 && textLength <= MAX_CHEAP_TEXT_LENGTH
                 && operands.stream().allMatch(Operand::isTag);
-        return new CheckedJob(job, operands, isCheap);
+        return new CheckedJob(job, operands, isCheap ? CostClass.NARROW : CostClass.BULK);
     }
 
     /** Returns the work of {@code expressions} in operands, of which each occurrence counts. */
@@ -99,16 +100,26 @@ public record CheckedJob(Job job, List<Operand> operands, boolean isCheap) {
     }
 
     public CheckedJob withoutCheck() {
-        return new CheckedJob(new Job(job.computation()), List.of(), isCheap);
+        return new CheckedJob(new Job(job.computation()), List.of(), costClass);
+    }
+
+    /** Returns whether the first attempt may share frames with others, which then wait for it. */
+    public boolean isCheap() {
+        return costClass == CostClass.NARROW;
     }
 
     /** Runs the count of an export plan. */
     public CompletableFuture<Answer> runPlan(ReadContext context) {
-        return run(context, isCheap ? Query.Mode.SHARED_BULK : Query.Mode.BULK, false);
+        return run(context, isCheap() ? Query.Mode.SHARED_BULK : Query.Mode.BULK, false);
     }
 
     public CompletableFuture<Answer> run(ReadContext context) {
-        return run(context, isCheap ? Query.Mode.SHARED : Query.Mode.BULK, false);
+        return run(context, isCheap() ? Query.Mode.SHARED : Query.Mode.ofOwnRound(costClass), false);
+    }
+
+    /** Runs the job in a round of its own, whose evaluators keep their versions. If it succeeds, the caller must release the pin. */
+    public CompletableFuture<Answer> runPinned(ReadContext context) {
+        return run(context, Query.Mode.ofOwnRound(costClass), true);
     }
 
     /** Runs the job over the request's interval. If it succeeds, the caller must release the pin. */

@@ -62,8 +62,18 @@ public record ConsistentRead(ReadContext context, Job job, IdInterval interval, 
         // With one pin for all attempts, a late frame of an earlier one could overwrite a version with staged copies.
         long pinId = isPinned ? context.createPinId() : Job.NO_PIN;
         Query.Mode attemptMode = attemptCount > MAX_SHARED_ATTEMPT_COUNT || limit != null ? mode.toUnshared() : mode;
-        return context.runJob(job.forAttempt(pinId, minimum.committedIds(), limit), interval, attemptMode)
+        return context.tryJob(job.forAttempt(pinId, minimum.committedIds(), limit), interval, attemptMode)
                 .thenCompose(jobResult -> {
+                    if (jobResult.status() == JobResult.Status.DEFERRED) {
+                        context.releasePin(pinId, jobResult.tiles());
+                        Query.Mode nextMode =
+                                Query.Mode.ofOwnRound(mode.getCostClass().getNext());
+                        ConsistentRead next = new ConsistentRead(context, job, interval, nextMode, isPinned);
+                        return context.readmitter()
+                                .get()
+                                .thenCompose(_ -> next.runAttempt(minimum, limit, keeper, attemptCount));
+                    }
+                    context.requireComplete(jobResult, pinId);
                     Result result = new Result(jobResult, pinId, minimum.addOperations(jobResult.digest()));
                     String mixedTag = minimum.findMixedTag(jobResult.digest());
                     if (mixedTag == null) {

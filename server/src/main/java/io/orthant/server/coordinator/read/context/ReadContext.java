@@ -24,13 +24,25 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 
 /**
  * The deadline and cancellation of one request, and the means to run its steps. Only the event loop may call it.
  *
  * @param isAbandoned returns true once nobody waits for the request
+ * @param readmitter queues the request again after the evaluators have deferred its job, and completes when it may go on
  */
-public record ReadContext(Services services, ReadOptions options, long deadlineNanos, BooleanSupplier isAbandoned) {
+public record ReadContext(
+        Services services,
+        ReadOptions options,
+        long deadlineNanos,
+        BooleanSupplier isAbandoned,
+        Supplier<CompletableFuture<Boolean>> readmitter) {
+    /** Creates the context of a request that no queue has admitted. */
+    public ReadContext(Services services, ReadOptions options, long deadlineNanos, BooleanSupplier isAbandoned) {
+        this(services, options, deadlineNanos, isAbandoned, () -> CompletableFuture.completedFuture(true));
+    }
+
     /** What all requests of a node share. */
     public record Services(
             Environment environment,
@@ -57,7 +69,7 @@ public record ReadContext(Services services, ReadOptions options, long deadlineN
     }
 
     public ReadContext withTimeout(long timeoutNanos) {
-        return new ReadContext(services, options, getNanoTime() + timeoutNanos, isAbandoned);
+        return new ReadContext(services, options, getNanoTime() + timeoutNanos, isAbandoned, readmitter);
     }
 
     /** Returns the result of {@code job}, which may be incomplete. */
@@ -75,18 +87,23 @@ public record ReadContext(Services services, ReadOptions options, long deadlineN
         return result;
     }
 
-    /** Returns the complete result of {@code job}, or fails. {@link ConsistentRead} also checks its digest. */
+    /** Returns the complete result of {@code job}, which has no plan that could be deferred, or fails. */
     public CompletableFuture<JobResult> runJob(Job job, IdInterval interval, Query.Mode mode) {
         return tryJob(job, interval, mode).thenApply(result -> {
-            OrthantException failure = result.status() == JobResult.Status.COMPLETE
-                    ? RestoreCheck.findFailure(result, options, services.view())
-                    : createFailure(result);
-            if (failure == null) {
-                return result;
-            }
-            releasePin(job.pinId(), result.tiles());
-            throw failure;
+            requireComplete(result, job.pinId());
+            return result;
         });
+    }
+
+    /** Releases the pin and throws unless {@code result} is complete. {@link ConsistentRead} also checks its digest. */
+    void requireComplete(JobResult result, long pinId) {
+        OrthantException failure = result.status() == JobResult.Status.COMPLETE
+                ? RestoreCheck.findFailure(result, options, services.view())
+                : createFailure(result);
+        if (failure != null) {
+            releasePin(pinId, result.tiles());
+            throw failure;
+        }
     }
 
     long createPinId() {

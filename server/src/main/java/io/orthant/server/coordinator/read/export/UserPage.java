@@ -4,7 +4,6 @@ import io.orthant.bitmap.ids.IdSet;
 import io.orthant.server.coordinator.read.context.CheckedJob;
 import io.orthant.server.coordinator.read.context.ReadContext;
 import io.orthant.server.coordinator.read.protocol.Request;
-import io.orthant.server.coordinator.read.quorum.Query;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -39,19 +38,18 @@ public final class UserPage {
 
     public static <T> CompletableFuture<T> readPage(
             ReadContext context, CheckedJob count, int limit, IntConsumer sizeListener, ResponseFactory<T> factory) {
-        return count.run(context, count.isCheap() ? Query.Mode.ITEMIZED : Query.Mode.BULK, true)
-                .thenCompose(answer -> {
-                    PinnedAudience audience =
-                            new PinnedAudience(count.job().getExpressions().getFirst(), answer.read(), context, false);
-                    return CompletableFuture.completedFuture(
-                                    (int) Math.min(limit, answer.result().values()[0]))
-                            .thenAccept(sizeListener::accept)
-                            .thenCompose(_ -> new UserPage(context, audience, limit).readBlocks())
-                            .whenComplete((_, _) -> audience.close(context))
-                            .thenApplyAsync(
-                                    page -> factory.createResponse(PageIds.cutPage(page.blocks, page.limit), answer),
-                                    context.getBulkExecutor());
-                });
+        return count.runPinned(context).thenCompose(answer -> {
+            PinnedAudience audience =
+                    new PinnedAudience(count.job().getExpressions().getFirst(), answer.read(), context, false);
+            return CompletableFuture.completedFuture(
+                            (int) Math.min(limit, answer.result().values()[0]))
+                    .thenAccept(sizeListener::accept)
+                    .thenCompose(_ -> new UserPage(context, audience, limit).readBlocks())
+                    .whenComplete((_, _) -> audience.close(context))
+                    .thenApplyAsync(
+                            page -> factory.createResponse(PageIds.cutPage(page.blocks, page.limit), answer),
+                            context.getBulkExecutor());
+        });
     }
 
     private CompletableFuture<UserPage> readBlocks() {

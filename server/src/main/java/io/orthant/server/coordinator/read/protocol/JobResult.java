@@ -28,6 +28,8 @@ public record JobResult(
     /** In ascending order of precedence when the results of several scopes are merged. */
     public enum Status {
         COMPLETE,
+        /** The job must be repeated in the next {@link CostClass}. */
+        DEFERRED,
         TIMEOUT,
         UNAVAILABLE
     }

@@ -12,7 +12,11 @@ public sealed interface Request {
      * @param bounds a range is evaluated inside these bounds, whatever the bounds of its target
      * @param targets in ascending order
      */
-    record Frame(List<Job> jobs, IdInterval bounds, boolean isBulk, List<Target> targets) implements Request {}
+    record Frame(List<Job> jobs, IdInterval bounds, CostClass costClass, List<Target> targets) implements Request {
+        public boolean isBulk() {
+            return costClass == CostClass.BULK;
+        }
+    }
 
     /**
      * A range as the coordinator knows it; the node sends a route if it knows otherwise.

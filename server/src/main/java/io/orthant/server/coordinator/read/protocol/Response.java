@@ -12,9 +12,15 @@ public sealed interface Response {
      *
      * @param attestations taken when the frame arrived, by ascending range ID
      * @param routes the replicas whose generation or leadership is not what their target presumed
+     * @param deferredJobs the words of a bit set: the jobs that are too expensive for the frame's {@link CostClass}. Their values are void
      */
-    record FrameResult(List<Attestation> attestations, List<Evaluation> evaluations, List<Route> routes)
-            implements Response {}
+    record FrameResult(
+            List<Attestation> attestations, List<Evaluation> evaluations, List<Route> routes, long[] deferredJobs)
+            implements Response {
+        public FrameResult(List<Attestation> attestations, List<Evaluation> evaluations, List<Route> routes) {
+            this(attestations, evaluations, routes, new long[0]);
+        }
+    }
 
     /** {@code width} is the number of delegates that the current request rate calls for. */
     record DelegateResult(List<JobResult> results, int width) implements Response {}

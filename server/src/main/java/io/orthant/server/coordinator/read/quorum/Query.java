@@ -1,5 +1,6 @@
 package io.orthant.server.coordinator.read.quorum;
 
+import io.orthant.server.coordinator.read.protocol.CostClass;
 import io.orthant.server.coordinator.read.protocol.Job;
 import io.orthant.server.coordinator.read.protocol.JobResult;
 import io.orthant.server.coordinator.read.protocol.Scope;
@@ -37,6 +38,8 @@ public record Query(
         TAG_CHECK,
         /** Interactive, in a round of its own, with the tiles in its result. */
         ITEMIZED,
+        /** Like {@link #ITEMIZED}, for a job that others should not wait for. */
+        WIDE,
         /** Like {@link #ITEMIZED}, but evaluated only when no interactive work waits. */
         BULK,
         /** Like {@link #BULK}, for a cheap job without a pin. In a large cluster it shares frames with others. */
@@ -44,7 +47,20 @@ public record Query(
 
         /** Returns the mode of the same priority that has a round of its own. */
         public Mode toUnshared() {
-            return isBulk() ? BULK : ITEMIZED;
+            return ofOwnRound(getCostClass());
+        }
+
+        /** Returns the mode in which a job of {@code costClass} has a round of its own. */
+        public static Mode ofOwnRound(CostClass costClass) {
+            return switch (costClass) {
+                case NARROW -> ITEMIZED;
+                case WIDE -> WIDE;
+                case BULK -> BULK;
+            };
+        }
+
+        public CostClass getCostClass() {
+            return isBulk() ? CostClass.BULK : this == WIDE ? CostClass.WIDE : CostClass.NARROW;
         }
 
         public boolean isBulk() {

@@ -83,6 +83,7 @@ final class Round {
     private final Map<Long, List<Tile>> candidatesByRangeId = new HashMap<>();
 
     private final Map<String, List<Tile>> candidatesByVoterNodeId = new HashMap<>();
+    private final BitSet deferredJobs = new BitSet(0);
     private final long startNanos;
     private long nextPassNanos = Long.MAX_VALUE;
     private long lastPassNanos = -1;
@@ -194,7 +195,8 @@ final class Round {
             routes.add(piece.read().getRoute());
         }
         if (lastPassNanos < 0) {
-            boolean isLarge = batch.getMode() == Query.Mode.BULK || batch.isInBurst();
+            boolean isLarge =
+                    batch.getMode() == Query.Mode.BULK || batch.getMode() == Query.Mode.WIDE || batch.isInBurst();
             int ownJobCount = batch.getJobs().size();
             int jobCount = ownJobCount + OPEN_JOB_WEIGHT * (reader.openJobCount - ownJobCount);
             reader.scores.spreadRanges(routes, evaluators, Math.max(isLarge ? LARGE_JOB_COUNT : 0, jobCount));
@@ -239,7 +241,7 @@ final class Round {
         Request.Frame frame = new Request.Frame(
                 hasEvaluator ? batch.getJobs() : List.of(),
                 batch.getScope().getBounds(),
-                batch.getMode().isBulk(),
+                batch.getMode().getCostClass(),
                 draft.targets);
         HedgePolicy.Attempt attempt =
                 attempts.sendRequest(draft.nodeId, frame, hasEvaluator, response -> handleResponse(draft, response));
@@ -259,6 +261,7 @@ final class Round {
                         .mapToLong(Evaluation::costNanos)
                         .sum());
             }
+            deferredJobs.or(BitSet.valueOf(result.deferredJobs()));
             evidence.addReply(nodeId, result.attestations());
             if (result.attestations().isEmpty()
                     || (result.evaluations().size() < draft.evaluationCount
@@ -390,8 +393,17 @@ final class Round {
             List<Tile> jobTiles = batch.getMode() == Query.Mode.SHARED_BULK
                     ? selectValues(tiles, valueOffset, job.getValueCount())
                     : tiles;
+            JobResult.Status jobStatus = status == JobResult.Status.COMPLETE && deferredJobs.get(results.size())
+                    ? JobResult.Status.DEFERRED
+                    : status;
             results.add(new JobResult(
-                    status, values, missingOperands, unavailable, jobTiles, restoreVersion, digests[results.size()]));
+                    jobStatus,
+                    values,
+                    missingOperands,
+                    unavailable,
+                    jobTiles,
+                    restoreVersion,
+                    digests[results.size()]));
             valueOffset += job.getValueCount();
             operandOffset += job.operandCount();
         }

@@ -1,5 +1,6 @@
 package io.orthant.server.coordinator.read.service;
 
+import io.orthant.server.coordinator.read.protocol.CostClass;
 import io.orthant.server.coordinator.read.protocol.Request;
 import io.orthant.server.coordinator.read.protocol.Response;
 import io.orthant.server.coordinator.read.rpc.RpcServer;
@@ -8,7 +9,7 @@ import io.orthant.server.runtime.EventLoop;
 import io.orthant.server.trace.Stage;
 
 /**
- * Passes a bulk frame to the {@link FrameService} once this node has memory for the values of all its ranges. A lease covers only
+ * Passes a wide or bulk frame to the {@link FrameService} once this node has memory for the values of all its ranges. A lease covers only
  * local work, so nodes do not wait for each other. Only the event loop may call it.
  */
 public final class FrameAdmission {
@@ -23,7 +24,7 @@ public final class FrameAdmission {
     }
 
     public void handleFrame(Request.Frame frame, RpcServer.ActiveCall call) {
-        if (!frame.isBulk() || frame.jobs().isEmpty()) {
+        if (frame.costClass() == CostClass.NARROW || frame.jobs().isEmpty()) {
             frameService.handleFrame(frame, call);
             return;
         }
