@@ -16,9 +16,9 @@ public record RowDemand(long rowCount, long sparseChunkCount) {
     /** Up to this many pairs, a range that is far from its limit estimates without reading the batch. */
     private static final int MAX_UNREAD_PAIR_COUNT = 1 << 20;
 
-    public static RowDemand estimate(RowDictionary dictionary, UpdateBatch batch) {
+    public static RowDemand estimate(TileMap tiles, UpdateBatch batch) {
         long pairCount = batch.getPairCount();
-        if (pairCount <= MAX_UNREAD_PAIR_COUNT && !isNearLimit(dictionary)) {
+        if (pairCount <= MAX_UNREAD_PAIR_COUNT && !isNearLimit(tiles)) {
             return new RowDemand(pairCount * (TileMap.TILE_ROWS / DensityPolicy.MIN_DENSE_CARDINALITY), pairCount);
         }
         Set<Long> denseChunks = new HashSet<>();
@@ -29,7 +29,7 @@ public record RowDemand(long rowCount, long sparseChunkCount) {
                 continue;
             }
             for (IdSet.Cursor chunk = update.getIds(); chunk.next(); ) {
-                if (dictionary.getTiles().findTile(chunk.getChunkIndex()) >= 0) {
+                if (tiles.findTile(chunk.getChunkIndex()) >= 0) {
                     continue;
                 }
                 if (DensityPolicy.isDense(chunk, false)) {
@@ -44,13 +44,13 @@ public record RowDemand(long rowCount, long sparseChunkCount) {
     }
 
     /** Returns whether about half of the tiles are in use. */
-    public static boolean isNearLimit(RowDictionary dictionary) {
-        return dictionary.getTiles().getTileCount() > DensityPolicy.MAX_GUESSED_TILE_COUNT;
+    public static boolean isNearLimit(TileMap tiles) {
+        return tiles.getTileCount() > DensityPolicy.MAX_GUESSED_TILE_COUNT;
     }
 
     /** Returns whether the batch fits after earlier ones that are not applied yet, whose demands sum to {@code pendingRowCount}. */
-    public boolean fitsInto(RowDictionary dictionary, long pendingRowCount) {
-        long tileCount = dictionary.getTiles().getTileCount();
+    public boolean fitsInto(TileMap tiles, long pendingRowCount) {
+        long tileCount = tiles.getTileCount();
         long guessedCount = Math.max(0, DensityPolicy.MAX_GUESSED_TILE_COUNT - tileCount);
         tileCount += pendingRowCount > 0 ? guessedCount : Math.min(guessedCount, sparseChunkCount);
         return rowCount == 0

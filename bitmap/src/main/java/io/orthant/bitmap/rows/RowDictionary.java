@@ -225,7 +225,7 @@ public final class RowDictionary {
 
     /** Returns a number above every assigned row. */
     public int getRowCount() {
-        return tiles.getTileCount() * TileMap.TILE_ROWS;
+        return tiles.getRowCount();
     }
 
     /** Returns the native memory of the listed IDs. */
@@ -308,7 +308,7 @@ public final class RowDictionary {
         retiredRows = RowMask.EMPTY.withRows(IdSet.fromBytes(retiredBytes));
     }
 
-    TileMap getTiles() {
+    public TileMap getTiles() {
         return tiles;
     }
 

@@ -12,7 +12,7 @@ import java.util.stream.LongStream;
  * What each tile of 65,536 rows stands for. A <em>direct</em> tile is one chunk of integer IDs, and a row has the low 16 bits of
  * its ID. A <em>listed</em> tile is one page of 65,536 entries of {@link ListedIds}. Immutable.
  */
-final class TileMap {
+public final class TileMap {
     static final int TILE_BITS = IdInterval.CHUNK_BITS;
     static final int TILE_ROWS = IdSet.CHUNK_SIZE;
     static final int MAX_TILE_COUNT = Integer.MAX_VALUE / TILE_ROWS;
@@ -72,6 +72,11 @@ final class TileMap {
         return pageCount <= tilesOfPages.length
                 ? this
                 : withChunks(LongStream.range(tilesOfPages.length, pageCount).map(page -> ~page));
+    }
+
+    /** Returns a number above every assigned row. */
+    public int getRowCount() {
+        return getTileCount() * TILE_ROWS;
     }
 
     int getTileCount() {

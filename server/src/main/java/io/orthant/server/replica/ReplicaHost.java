@@ -11,10 +11,10 @@ import io.orthant.raft.Member;
 import io.orthant.raft.RaftLog;
 import io.orthant.raft.RaftMessage;
 import io.orthant.raft.RaftNode;
+import io.orthant.server.replica.group.ApplyQueue;
 import io.orthant.server.replica.group.RaftChannel;
 import io.orthant.server.replica.group.Replica;
 import io.orthant.server.replica.group.ReplicaRegistry;
-import io.orthant.server.replica.group.UpdateRunner;
 import io.orthant.server.replica.limits.MemoryBudget;
 import io.orthant.server.replica.maintenance.Checkpointer;
 import io.orthant.server.replica.maintenance.Defragmenter;
@@ -92,7 +92,7 @@ public final class ReplicaHost implements ReplicaRegistry {
     private final Checkpointer checkpointer;
     private final Evictor evictor;
     private final Defragmenter defragmenter;
-    private final UpdateRunner updateRunner;
+    private final ApplyQueue applyQueue;
     private final SnapshotSender snapshotSender;
     private final SnapshotReceiver snapshotReceiver;
     private final IntegrityChecker integrityChecker;
@@ -124,7 +124,7 @@ public final class ReplicaHost implements ReplicaRegistry {
         checkpointer = new Checkpointer(this, environment, memory);
         evictor = new Evictor(environment, checkpointer::requestCheckpoint);
         defragmenter = new Defragmenter(environment);
-        updateRunner = new UpdateRunner(environment.workers());
+        applyQueue = new ApplyQueue(environment.workers(), environment.loop());
         snapshotSender = new SnapshotSender(environment, transport, segmentFiles, checkpointer);
         snapshotReceiver = new SnapshotReceiver(this, environment);
         integrityChecker = new IntegrityChecker(this, environment);
@@ -296,6 +296,11 @@ public final class ReplicaHost implements ReplicaRegistry {
     @Override
     public NodeStore getStore() {
         return Objects.requireNonNull(store);
+    }
+
+    @Override
+    public ApplyQueue getApplyQueue() {
+        return applyQueue;
     }
 
     @Override
@@ -554,11 +559,10 @@ public final class ReplicaHost implements ReplicaRegistry {
         flushQueue = new ArrayList<>();
         flushed.forEach(Replica::flushRaft);
         getChannel().flush();
-        // Applying takes milliseconds, so it queues behind the tasks that send the frames and start the fsync.
+        // The rest queues behind the tasks that send the frames and start the fsync.
         environment.loop().execute(() -> {
-            flushed.forEach(replica -> replica.startFlush(updateRunner));
-            updateRunner.runJobs();
             flushed.forEach(Replica::finishFlush);
+            applyQueue.startWorkers();
             getChannel().flush();
         });
     }

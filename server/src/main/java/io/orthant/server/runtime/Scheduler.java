@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.LongPredicate;
 import java.util.function.LongToDoubleFunction;
 import org.jspecify.annotations.Nullable;
@@ -31,6 +32,11 @@ public final class Scheduler {
 
         /** Returns the reservation whose grant the next slice must wait for, if any. The task counts as started meanwhile. */
         default TaskMemory.@Nullable Reservation findAwaitedMemory() {
+            return null;
+        }
+
+        /** Returns a future whose completion the next slice must wait for, if any. The task counts as started meanwhile. */
+        default @Nullable CompletableFuture<?> findAwaitedFuture() {
             return null;
         }
     }

@@ -69,9 +69,12 @@ public final class SlicedThread {
             Slice ended = endSlice();
             Slice later = hasEnded ? null : new Slice(ended.account, Slice.Kind.LATER, task);
             TaskMemory.Reservation awaited = hasEnded ? null : task.findAwaitedMemory();
-            scheduler.finishSlice(ended, awaited == null ? later : null, hasEnded, isWorker);
+            CompletableFuture<?> future = hasEnded ? null : task.findAwaitedFuture();
+            scheduler.finishSlice(ended, awaited == null && future == null ? later : null, hasEnded, isWorker);
             if (later != null && awaited != null) {
                 awaited.awaitGrant(() -> scheduler.submitSlice(later));
+            } else if (later != null && future != null) {
+                var _ = future.thenRun(() -> scheduler.submitSlice(later));
             }
             next = scheduler.dispatchSlices(ended.account.priority, isWorker && !hasThrown);
         }

@@ -47,7 +47,7 @@ public final class WorkerPools implements Workers, Scheduler.Platform, AutoClose
 
     @Override
     public void execute(Priority priority, Runnable task) {
-        if (priority == Priority.LOG) {
+        if (priority == Priority.LOG || priority == Priority.APPLY) {
             runOnWorker(priority, task);
         } else {
             scheduler.createAccount(priority, 0).execute(task);

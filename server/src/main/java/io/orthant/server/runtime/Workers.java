@@ -12,6 +12,8 @@ public interface Workers {
         BULK,
         /** Maintenance, which may block: checkpoints, compaction, snapshots and other file I/O. */
         BACKGROUND,
+        /** Short runs of ordinary updates, which must not queue behind longer work. They bypass the scheduler. */
+        APPLY,
         /** Writes and fsyncs of the write-ahead log, on one dedicated thread. */
         LOG;
 
@@ -23,9 +25,9 @@ public interface Workers {
             return this == BULK || this == BACKGROUND;
         }
 
-        int getWorkerCount(int coreCount) {
+        public int getWorkerCount(int coreCount) {
             return switch (this) {
-                case INTERACTIVE, WRITE, BULK -> coreCount;
+                case INTERACTIVE, APPLY, WRITE, BULK -> coreCount;
                 case BACKGROUND -> Math.max(MIN_BACKGROUND_WORKER_COUNT, coreCount / 2 + 4);
                 case LOG -> 1;
             };

@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.lang.reflect.Field;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 
@@ -57,7 +58,9 @@ class FormatVersionTest {
     /** The conversion copies commands and tag images unchanged, so their types may only gain alternatives at the end of a union. */
     @Test
     void commandsAndTagImagesOfFormat3KeepTheirEncoding() throws Exception {
-        String commandSchema = new RecordCodec(Command.TYPES).describeSchema();
+        List<Class<? extends Record>> types =
+                Command.TYPES.subList(0, Command.TYPES.indexOf(Command.ApplyWrites.class));
+        String commandSchema = new RecordCodec(types).describeSchema();
         assertThat(removeAlternatives(commandSchema, Set.of("LoadStreams", "MeasureTargets", "FindUnknownUsers")))
                 .isEqualTo(Files.readString(SCHEMA_DIRECTORY.resolve("log-command-3.txt")));
         assertThat(((RecordCodec) readConstant("replica.range.TagImage", "CODEC")).describeSchema())

@@ -23,6 +23,7 @@ import io.orthant.server.replica.range.Outcome;
 import io.orthant.server.replica.range.RangeDescriptor;
 import io.orthant.server.replica.range.Write;
 import io.orthant.server.runtime.Environment;
+import io.orthant.server.simulated.ReplicaData;
 import io.orthant.server.simulated.SimulatedMachine;
 import io.orthant.server.simulated.SimulatedProcess;
 import io.orthant.server.simulated.Simulation;
@@ -238,8 +239,8 @@ public final class PlacementCluster {
         Plan allUsers = Plan.compile(ExpressionParser.parse("ALL"));
         return streamLeaders()
                 .filter(leader -> !leader.getDescriptor().interval().isEmpty())
-                .mapToLong(leader -> Evaluator.getForCurrentThread()
-                        .count(allUsers, leader.getView().data(), IdInterval.ALL))
+                .mapToLong(leader ->
+                        Evaluator.getForCurrentThread().count(allUsers, ReplicaData.getData(leader), IdInterval.ALL))
                 .sum();
     }
 

@@ -6,9 +6,9 @@ import io.orthant.bitmap.IdInterval;
 import io.orthant.bitmap.ids.IdSet;
 import io.orthant.bitmap.ids.UpdateBatch;
 import io.orthant.bitmap.memory.NativeHeap;
-import io.orthant.server.replica.group.Applier;
 import io.orthant.server.replica.group.Replica;
 import io.orthant.server.replica.range.Outcome;
+import io.orthant.server.simulated.ReplicaData;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -48,7 +48,7 @@ class MemoryPressureTest extends ReplicaHostFixture {
         Arrays.fill(everyOtherId, 0x5555_5555_5555_5555L);
         IdSet ids = new IdSet.Builder().addChunk(0, everyOtherId).build();
         NativeHeap heap = processes.get("n1").getEnvironment().nativeHeap();
-        Applier applier = hosts.get("n1").findReplica(0).getApplier();
+        Replica firstReplica = hosts.get("n1").findReplica(0);
         List<Long> gaps = new ArrayList<>();
         for (int tag = 0; tag < tagCount; tag++) {
             UpdateBatch batch = new UpdateBatch.Builder()
@@ -62,10 +62,10 @@ class MemoryPressureTest extends ReplicaHostFixture {
             }
             gaps.add(heap.allocate(64 << 10));
         }
-        long digest = applier.getView().data().computeDigest();
+        long digest = ReplicaData.getData(firstReplica).computeDigest();
         gaps.forEach(heap::release);
         assertThat(heap.getReservedBytes() - heap.getUsedBytes()).isGreaterThan(100 << 20);
         simulation.waitUntil(() -> heap.getReservedBytes() - heap.getUsedBytes() <= 32 << 20, Duration.ofMinutes(3));
-        assertThat(applier.getView().data().computeDigest()).isEqualTo(digest);
+        assertThat(ReplicaData.getData(firstReplica).computeDigest()).isEqualTo(digest);
     }
 }

@@ -9,6 +9,7 @@ import io.orthant.client.FailedRange;
 import io.orthant.client.OrthantException;
 import io.orthant.server.replica.store.SegmentFiles;
 import io.orthant.server.runtime.AnchorStore;
+import io.orthant.server.simulated.ReplicaData;
 import io.orthant.server.simulated.SimulatedDisk;
 import java.time.Duration;
 import java.util.List;
@@ -253,7 +254,7 @@ class RebootTest extends ReplicaHostFixture {
 
     private long countUsers(String nodeId) {
         return Evaluator.getForCurrentThread()
-                .count(PLAN, hosts.get(nodeId).findReplica(0).getView().data(), IdInterval.ALL);
+                .count(PLAN, ReplicaData.getData(hosts.get(nodeId).findReplica(0)), IdInterval.ALL);
     }
 
     private String explainError(String nodeId, long rangeId) {

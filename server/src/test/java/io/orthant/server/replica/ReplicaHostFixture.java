@@ -18,6 +18,7 @@ import io.orthant.server.replica.range.Operation;
 import io.orthant.server.replica.range.Outcome;
 import io.orthant.server.replica.range.Write;
 import io.orthant.server.runtime.AnchorStore;
+import io.orthant.server.simulated.ReplicaData;
 import io.orthant.server.simulated.SimulatedDisk;
 import io.orthant.server.simulated.SimulatedMachine;
 import io.orthant.server.simulated.SimulatedProcess;
@@ -245,7 +246,7 @@ public abstract class ReplicaHostFixture {
                         return replica != null
                                 && replica.attest() != null
                                 && Evaluator.getForCurrentThread()
-                                                .count(PLAN, replica.getView().data(), IdInterval.ALL)
+                                                .count(PLAN, ReplicaData.getData(replica), IdInterval.ALL)
                                         == expectedCount;
                     },
                     TIMEOUT);

@@ -389,7 +389,11 @@ class ReplicaHostTest extends ReplicaHostFixture {
         }
         simulation.waitUntil(
                 () -> {
-                    assertThat(hosts.get("n1").findReplica(0).getApplier().getDeltaBytes())
+                    assertThat(hosts.get("n1")
+                                    .findReplica(0)
+                                    .getApplier()
+                                    .getSummary()
+                                    .unsavedBytes())
                             .isLessThan(HEAP_BYTES / 2);
                     return outcomes.getLast().isDone();
                 },

@@ -10,6 +10,7 @@ import io.orthant.server.replica.group.Replica;
 import io.orthant.server.replica.range.Operation;
 import io.orthant.server.replica.range.Outcome;
 import io.orthant.server.replica.range.Write;
+import io.orthant.server.simulated.ReplicaData;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
@@ -52,7 +53,8 @@ class RowLimitTest extends ReplicaHostFixture {
         Replica slowReplica = hosts.get("n3").findReplica(0);
         long index = hosts.get("n1").findReplica(0).getAppliedIndex();
         simulation.waitUntil(() -> slowReplica.getAppliedIndex() >= index, TIMEOUT);
-        assertThat(slowReplica.getView().data().getDictionary().getByteCount()).isZero();
+        assertThat(ReplicaData.getData(slowReplica).getDictionary().getByteCount())
+                .isZero();
         awaitCount(0, 1_010 * CHUNK_SIZE, "n1", "n2", "n3");
     }
 

@@ -19,6 +19,7 @@ import io.orthant.server.replica.range.Write;
 import io.orthant.server.replica.store.CompactionPolicy;
 import io.orthant.server.replica.tags.TagOperation;
 import io.orthant.server.replica.tags.TagStep;
+import io.orthant.server.simulated.ReplicaData;
 import io.orthant.server.simulated.SimulatedDisk;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -65,7 +66,7 @@ class SegmentLifecycleTest extends ReplicaHostFixture {
         assertThat(propose(0, createWrite(IdInterval.ALL, ++sequence, Kind.ADD, userIds)))
                 .isEqualTo(Outcome.DONE);
         LocalReplica leader = hosts.get("n1").findReplica(0);
-        simulation.waitUntil(() -> leader.getView().data().computeTagBytes("a") < 100, TIMEOUT);
+        simulation.waitUntil(() -> ReplicaData.getData(leader).computeTagBytes("a") < 100, TIMEOUT);
         SimulatedDisk disk = getDisk("n1");
         String name = listFiles("n1", "segment-").getLast();
         byte[] original = disk.getContent(name);
@@ -85,10 +86,9 @@ class SegmentLifecycleTest extends ReplicaHostFixture {
         for (String nodeId : List.of("n1", "n2", "n3")) {
             awaitCount(0, userIds.length, nodeId);
             LocalReplica replica = hosts.get(nodeId).findReplica(0);
-            simulation.waitUntil(() -> replica.getView().data().hasTag("saved"), TIMEOUT);
+            simulation.waitUntil(() -> ReplicaData.getData(replica).hasTag("saved"), TIMEOUT);
             Plan difference = Plan.compile(ExpressionParser.parse("a XOR saved"));
-            assertThat(Evaluator.getForCurrentThread()
-                            .count(difference, replica.getView().data(), IdInterval.ALL))
+            assertThat(Evaluator.getForCurrentThread().count(difference, ReplicaData.getData(replica), IdInterval.ALL))
                     .as(nodeId)
                     .isZero();
         }

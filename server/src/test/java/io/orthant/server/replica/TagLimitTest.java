@@ -15,11 +15,13 @@ import io.orthant.server.replica.range.Outcome;
 import io.orthant.server.replica.range.RestoreStep;
 import io.orthant.server.replica.tags.TagOperation;
 import io.orthant.server.replica.tags.TagStep;
+import io.orthant.server.simulated.ReplicaData;
 import io.orthant.server.transport.Transport;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -120,7 +122,7 @@ class TagLimitTest extends AdmissionFixture {
         }
         simulation.runFor(Duration.ofSeconds(1));
 
-        RangeVersion version = hosts.get("n3").findReplica(0).getView().data();
+        RangeVersion version = ReplicaData.getData(hosts.get("n3").findReplica(0));
         assertThat(TagNameUsage.countDistinctBytes(List.of(version)))
                 .as("bytes of tag names on n3")
                 .isLessThanOrEqualTo(16 << 20);
@@ -132,7 +134,7 @@ class TagLimitTest extends AdmissionFixture {
 
         assertThat(addTags("huge:", 0, 90_000)).hasToString("TAG_LIMIT");
 
-        assertThat(hosts.get("n1").findReplica(0).getView().data().hasTagWithPrefix("huge:"))
+        assertThat(ReplicaData.getData(hosts.get("n1").findReplica(0)).hasTagWithPrefix("huge:"))
                 .isFalse();
     }
 
@@ -162,10 +164,13 @@ class TagLimitTest extends AdmissionFixture {
     @Test
     void chargesTheReferencesOfEachRangeAlthoughTheyAreShared() {
         assertThat(addTags("t:", 0, 10_000)).isEqualTo(Outcome.DONE);
-        RangeVersion version = hosts.get("n1").findReplica(0).getView().data();
+        RangeVersion version = ReplicaData.getData(hosts.get("n1").findReplica(0));
         TagBudget budget = new TagBudget(96 << 20);
 
-        budget.updateUsage(processes.get("n1").getEnvironment(), Collections.nCopies(200, version));
+        budget.updateUsage(
+                processes.get("n1").getEnvironment(),
+                Collections.nCopies(200, TagBudget.Usage.of(version)),
+                () -> Stream.generate(version::retain).limit(200).toList());
 
         // Each range also has the tag of known users.
         assertThat(budget.getFreeReferenceBytes()).isEqualTo((16 << 20) - 200 * 10_001 * 5);
@@ -204,7 +209,7 @@ class TagLimitTest extends AdmissionFixture {
         simulation.runFor(Duration.ofSeconds(1));
 
         assertThat(hosts.get("n3").getReplicas().stream()
-                        .flatMap(replica -> replica.getView().data().listTags("", null, Integer.MAX_VALUE).stream())
+                        .flatMap(replica -> ReplicaData.getData(replica).listTags("", null, Integer.MAX_VALUE).stream())
                         .count())
                 .as("tags on n3")
                 .isLessThan(41_000);

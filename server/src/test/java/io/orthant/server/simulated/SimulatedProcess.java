@@ -216,13 +216,13 @@ public final class SimulatedProcess {
                     time = lastLogTaskTime;
                 }
                 case BACKGROUND -> time += syncNanos + 4 * delay;
-                case INTERACTIVE, WRITE, BULK -> time += delay;
+                case INTERACTIVE, APPLY, WRITE, BULK -> time += delay;
             }
-            // The log's thread mostly waits for the disk.
+            // The log's thread mostly waits for the disk, and the kernel prefers the short runs of updates to passes.
             simulation.scheduleOnProcess(
                     time,
                     SimulatedProcess.this,
-                    priority == Priority.LOG ? null : SimulatedCpu.ThreadKind.WORKER,
+                    priority == Priority.LOG || priority == Priority.APPLY ? null : SimulatedCpu.ThreadKind.WORKER,
                     task);
         }
 

@@ -21,6 +21,7 @@ import io.orthant.server.recovery.RecoveryPlan;
 import io.orthant.server.replica.ReplicaLogs;
 import io.orthant.server.replica.range.LocalReplica;
 import io.orthant.server.replica.recovery.RangePlan;
+import io.orthant.server.simulated.ReplicaData;
 import io.orthant.server.simulated.SimulatedMachine;
 import io.orthant.server.simulated.SimulatedProcess;
 import io.orthant.server.simulated.Simulation;
@@ -216,7 +217,7 @@ class ClusterUpgradeTest {
             for (NodeCore core : cores.values()) {
                 for (LocalReplica replica : core.getReplicas().getReplicas()) {
                     assertThat(Evaluator.getForCurrentThread()
-                                    .count(plan, replica.getView().data(), IdInterval.ALL))
+                                    .count(plan, ReplicaData.getData(replica), IdInterval.ALL))
                             .as("%s in %s", expression, replica.getDescriptor())
                             .isEqualTo(countMembers(
                                     isMember, replica.getDescriptor().interval()));

@@ -11,6 +11,7 @@ import io.orthant.server.codec.RecordCodec;
 import io.orthant.server.replica.ReplicaHost;
 import io.orthant.server.replica.protocol.ReplicaMessages;
 import io.orthant.server.replica.range.LocalReplicas;
+import io.orthant.server.simulated.ReplicaData;
 import io.orthant.server.simulated.SimulatedMachine;
 import io.orthant.server.simulated.SimulatedProcess;
 import io.orthant.server.simulated.Simulation;
@@ -90,8 +91,8 @@ class MigrationCrashTest {
     static long countUsers(LocalReplicas replicas, String expression) {
         Plan plan = Plan.compile(ExpressionParser.parse(expression));
         return replicas.getReplicas().stream()
-                .mapToLong(replica -> Evaluator.getForCurrentThread()
-                        .count(plan, replica.getView().data(), IdInterval.ALL))
+                .mapToLong(replica ->
+                        Evaluator.getForCurrentThread().count(plan, ReplicaData.getData(replica), IdInterval.ALL))
                 .sum();
     }
 }

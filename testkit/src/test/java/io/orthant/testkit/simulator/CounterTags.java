@@ -7,6 +7,7 @@ import io.orthant.bitmap.expression.ExpressionParser;
 import io.orthant.bitmap.ids.UpdateBatch.Kind;
 import io.orthant.server.coordinator.read.context.ReadOptions;
 import io.orthant.server.replica.range.LocalReplica;
+import io.orthant.server.simulated.ReplicaData;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -62,7 +63,7 @@ final class CounterTags {
             Plan plan = Plan.compile(ExpressionParser.parse(Users.getTagName(PRODUCER, bit / Users.USERS_PER_CELL)));
             long userId = getUserId(chunk, bit);
             long count = Evaluator.getForCurrentThread()
-                    .count(plan, replica.getView().data(), new IdInterval(userId, userId));
+                    .count(plan, ReplicaData.getData(replica), new IdInterval(userId, userId));
             value |= (int) count << bit;
         }
         return value > deletedValue ? value : 0;

@@ -6,6 +6,7 @@ import io.orthant.server.replica.range.Attestation;
 import io.orthant.server.replica.range.LocalReplica;
 import io.orthant.server.replica.range.RangeDescriptor;
 import io.orthant.server.replica.range.ReadView;
+import io.orthant.server.replica.range.ViewLease;
 import io.orthant.server.replica.tags.TagOperationRegistry;
 import io.orthant.server.replica.tags.TagVersions;
 import java.util.HashMap;
@@ -69,7 +70,13 @@ final class ReplicaInvariants {
     /** Compares the content of each replica with that of every replica that was seen at the same index. */
     void checkNode(SimulatedNode node) {
         for (LocalReplica replica : node.getReplicas()) {
-            ReadView view = replica.getView();
+            ReadView view;
+            try (ViewLease lease = replica.tryLeaseView()) {
+                if (lease == null) {
+                    continue;
+                }
+                view = lease.getView();
+            }
             long clusterId = node.findCore().getView().getClusterId();
             if (clusterId == 0
                     || Objects.equals(checkedIndexes.put(replica, view.appliedIndex()), view.appliedIndex())) {

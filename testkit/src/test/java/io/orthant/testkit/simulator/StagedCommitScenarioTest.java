@@ -18,6 +18,7 @@ import io.orthant.server.node.NodeCore;
 import io.orthant.server.replica.range.Operation;
 import io.orthant.server.replica.range.Write;
 import io.orthant.server.replica.tags.TagStep;
+import io.orthant.server.simulated.ReplicaData;
 import io.orthant.server.simulated.SimulatedNetwork.Interceptor;
 import java.time.Duration;
 import java.util.List;
@@ -270,11 +271,7 @@ class StagedCommitScenarioTest {
     }
 
     private long computeRightHalfDigest() {
-        return scenario.cluster
-                .findLeader(RIGHT_RANGE_ID)
-                .findReplica(RIGHT_RANGE_ID)
-                .getView()
-                .data()
+        return ReplicaData.getData(scenario.cluster.findLeader(RIGHT_RANGE_ID).findReplica(RIGHT_RANGE_ID))
                 .computeDigest();
     }
 

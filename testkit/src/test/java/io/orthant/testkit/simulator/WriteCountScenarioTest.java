@@ -12,6 +12,7 @@ import io.orthant.server.coordinator.write.WriteCoordinator;
 import io.orthant.server.coordinator.write.protocol.WriteMessages;
 import io.orthant.server.coordinator.write.protocol.WriteOptions;
 import io.orthant.server.replica.range.ImportLanes;
+import io.orthant.server.simulated.ReplicaData;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
@@ -126,7 +127,7 @@ class WriteCountScenarioTest {
         scenario.simulation.waitUntil(
                 () -> scenario.cluster.getNodes().stream()
                         .flatMap(node -> node.getReplicas().stream())
-                        .allMatch(replica -> replica.getView().data().computeTagBytes(tag) < 100),
+                        .allMatch(replica -> ReplicaData.getData(replica).computeTagBytes(tag) < 100),
                 Scenario.TIMEOUT);
     }
 

@@ -7,6 +7,7 @@ import io.orthant.server.replica.range.LocalReplicas;
 import io.orthant.server.replica.range.RangeDescriptor;
 import io.orthant.server.replica.range.ReadView;
 import io.orthant.server.replica.range.RestoreFence;
+import io.orthant.server.replica.range.ViewLease;
 import io.orthant.server.replica.state.ReconciliationKeys;
 import io.orthant.server.replica.state.TagRecordExpiry;
 import io.orthant.server.replica.tags.Admission;
@@ -16,6 +17,7 @@ import io.orthant.server.replica.tags.TagStep;
 import io.orthant.server.runtime.EventLoop;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Ends the operations that a range has lost. Queries of their tags fail, and their staged copies remain, until all ranges have a
@@ -54,11 +56,24 @@ final class TagReconciler {
             return;
         }
         ReadView view = replica.getView();
-        long announcedId = view.tagVersions().completedId();
-        if (view.tagRegistry().getCompletedId() > announcedId
-                && TagRecordExpiry.findLastDropId(view.tagVersions(), view.data()) > announcedId) {
+        if (view.tagRegistry().getCompletedId() > view.tagVersions().completedId()) {
             isRunning = true;
-            var _ = runEmptyOperation().whenCompleteAsync((_, _) -> isRunning = false, loop);
+            var _ = replica.leaseView(0)
+                    .thenComposeAsync(
+                            lease -> hasUnannouncedDrop(lease) ? runEmptyOperation() : CompletableFuture.allOf(), loop)
+                    .whenCompleteAsync((_, _) -> isRunning = false, loop);
+        }
+    }
+
+    /** Closes {@code lease}. */
+    private static boolean hasUnannouncedDrop(@Nullable ViewLease lease) {
+        if (lease == null) {
+            return false;
+        }
+        try (lease) {
+            ReadView view = lease.getView();
+            return TagRecordExpiry.findLastDropId(view.tagVersions(), view.data())
+                    > view.tagVersions().completedId();
         }
     }
 

@@ -113,9 +113,22 @@ public final class DirectiveExecutor {
         if (replica == null || !splittingRangeIds.add(directive.rangeId())) {
             return;
         }
-        ReadView view = replica.getView();
+        var _ = replica.leaseView(0)
+                .thenAcceptAsync(
+                        lease -> {
+                            if (lease == null) {
+                                splittingRangeIds.remove(directive.rangeId());
+                                return;
+                            }
+                            try (lease) {
+                                startSplitSearch(directive, lease.getView(), replica.getRecentWrittenIds());
+                            }
+                        },
+                        environment.loop());
+    }
+
+    private void startSplitSearch(FindSplitDirective directive, ReadView view, long[] writtenIds) {
         RangeVersion knownUsers = view.data().retainTags(TagSet.EMPTY);
-        long[] writtenIds = replica.getRecentWrittenIds();
         environment.workers().execute(Workers.Priority.BACKGROUND, () -> {
             Plan allUsers = Plan.compile(ExpressionParser.parse("ALL"));
             OptionalLong atId = SplitPoints.findSplitId(

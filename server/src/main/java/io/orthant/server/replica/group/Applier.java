@@ -1,7 +1,7 @@
 package io.orthant.server.replica.group;
 
+import io.orthant.bitmap.ids.UpdateBatch;
 import io.orthant.bitmap.rows.RowDemand;
-import io.orthant.bitmap.segment.SegmentSource;
 import io.orthant.bitmap.storage.RangeStore;
 import io.orthant.bitmap.storage.RangeVersion;
 import io.orthant.bitmap.storage.UnreadableTagException;
@@ -26,28 +26,42 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Applies committed entries to a {@link RangeState} and publishes its versions. Small entries apply in place, between
- * counts, within one task of the event loop; for others the state is lent to a worker. A worker copies what it edits, so counts go on with the version before.
+ * Applies the committed entries of one range to its {@link RangeState}, and publishes the versions. Only the event loop may call it,
+ * apart from the methods that lease a view.
+ *
+ * <p>The entries apply in <em>runs</em>, one run at a time. The range's state has one owner:
+ *
+ * <ul>
+ *   <li>{@code LOOP}. The event loop may use the state. It applies the entries that edit no members, such as a split or a change of the
+ *       configuration, and runs the tasks of {@link #runExclusively}. Committed entries of other kinds start a run on a worker.
+ *   <li>{@code UPDATE_RUN}. An {@code APPLY} worker applies all waiting entries of ordinary updates. It takes turns with the counts through
+ *       the {@link ApplyLock}, edits in place, and publishes the new version to the counts itself. A range that lags has longer runs,
+ *       which cost less per pair.
+ *   <li>{@code BULK_WORKER}. A {@code WRITE} worker applies long entries, such as an import or a save, or runs a task of {@link
+ *       #runOnWorker}. The published version stays retained, so the worker copies what it edits, and counts go on with that version.
+ * </ul>
+ *
+ * <p>A worker ends with a task on the event loop, which takes the state back, reports the results in log order, and then runs the
+ * exclusive tasks that have waited. So {@link #getView} and {@link #getSummary} change only between the loop's own tasks, and may lag the
+ * version that counts get. After {@link #close}, a worker still ends in this way, and the store is freed afterwards.
  */
 public final class Applier {
-    /** A backlog of entries of this mean size still applies in place. Copying would make it grow. */
-    private static final int BACKLOG_ENTRY_BYTES = 8 << 10;
+    /** Bounds the wait of counts for one run of updates, together with {@link #MAX_UPDATE_RUN_PAIR_COUNT}. */
+    private static final int MAX_UPDATE_RUN_BYTES = 2 << 20;
 
-    private static final int MAX_BACKLOG_BYTES = 256 << 10;
+    private static final int MAX_UPDATE_RUN_PAIR_COUNT = 1 << 16;
 
-    /** A version is published at least this often during a catch-up. */
-    private static final int MAX_RUN_BYTES = 4 << 20;
+    /** A version is published at least this often during a load. */
+    private static final int MAX_BULK_RUN_BYTES = 4 << 20;
 
-    /**
-     * How long small entries wait for running counts before they copy what they edit. A follower that waited longer would
-     * evaluate versions that rule F refuses.
-     */
-    private static final long MAX_LEASE_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
+    /** How long a run waits for the running counts before it copies what it edits. New counts wait meanwhile. */
+    private static final long MAX_LOCK_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
     private static final long MEMORY_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
@@ -65,80 +79,56 @@ public final class Applier {
         void onDamaged(String reason);
     }
 
+    private enum Owner {
+        LOOP,
+        UPDATE_RUN,
+        BULK_WORKER
+    }
+
     private final Environment environment;
     private final DeltaBudget budget;
+    private final ApplyQueue queue;
     private final Listener listener;
     private final Runnable retry;
     private final Queue<Runnable> exclusiveTasks = new ArrayDeque<>();
-    private final Runnable leaseListener;
-    private final ViewPublisher views;
+    private final ApplyLock lock;
     private RangeState state;
-    private EventLoop.@Nullable Timer leaseTimer;
-    private boolean isLeaseWaitOver;
-    private boolean isMemoryRetryScheduled;
-
-    /** The last committed entry that is known to be expensive. All ranges may wait with one, and retry each time that one of them ends. */
-    private long expensiveIndex;
-
-    private long deltaBytes;
-    private long fileBytes;
-    private long growthBytes;
-    private long minStoredBytes;
+    private Owner owner = Owner.LOOP;
+    private ReadView view;
+    private RangeSummary summary;
     private long chargedBytes;
-    private boolean isLent;
-    private boolean hasOversizedRun;
+    private boolean isMemoryRetryScheduled;
     private boolean isClosed;
 
-    Applier(Environment environment, DeltaBudget budget, RangeState state, Listener listener) {
+    Applier(Environment environment, DeltaBudget budget, ApplyQueue queue, RangeState state, Listener listener) {
         this.environment = environment;
         this.budget = budget;
+        this.queue = queue;
         this.listener = listener;
         this.state = state;
         retry = listener::onIdle;
-        leaseListener = () -> environment.loop().execute(retry);
-        views = new ViewPublisher(state.createView());
+        lock = new ApplyLock(state.createView());
+        view = state.createView().withoutData();
+        summary = RangeSummary.of(state.getStore());
         updateCharge(0);
     }
 
+    /** Returns the applied version without its data. */
     public ReadView getView() {
-        return views.getView();
+        return view;
     }
 
-    /** Any thread may call it. */
+    public RangeSummary getSummary() {
+        return summary;
+    }
+
+    CompletableFuture<@Nullable ViewLease> leaseView(long leaderTerm) {
+        return lock.leaseView(leaderTerm);
+    }
+
     @Nullable
-    ViewLease leaseView(long leaderTerm) {
-        return views.leaseView(leaderTerm);
-    }
-
-    public long getDeltaBytes() {
-        if (!isLent) {
-            deltaBytes = state.getStore().getUnsavedBytes();
-        }
-        return deltaBytes;
-    }
-
-    long getFileBytes() {
-        if (!isLent) {
-            RangeStore store = state.getStore();
-            fileBytes = (long)
-                    (store.getVisibleShare() * (double) SegmentSource.countBytes(SegmentSource.listFiles(store)));
-        }
-        return fileBytes;
-    }
-
-    long getMinStoredBytes() {
-        if (!isLent && !isClosed) {
-            minStoredBytes =
-                    RowLimit.computeMinStoredBytes(state.getStore().getVersion().getDictionary());
-        }
-        return minStoredBytes;
-    }
-
-    long getGrowthBytes() {
-        if (!isLent) {
-            growthBytes = state.getStore().estimateUnsavedGrowth();
-        }
-        return growthBytes;
+    ViewLease tryLeaseView() {
+        return lock.tryLeaseView();
     }
 
     /** A worker may be changing the table, so the caller may only read its sizes and look up producers. */
@@ -152,44 +142,29 @@ public final class Applier {
 
     /** Returns the store for reading, or null while a worker has it. */
     public @Nullable RangeStore findIdleStore() {
-        return isLent || isClosed ? null : state.getStore();
+        return owner != Owner.LOOP || isClosed ? null : state.getStore();
     }
 
     /** Runs {@code task} as soon as no worker has the state, and publishes what it changed. */
     public void runExclusively(Consumer<RangeState> task) {
-        if (isLent) {
+        if (owner != Owner.LOOP) {
             exclusiveTasks.add(() -> runExclusively(task));
         } else {
             task.accept(state);
-            // The task may have lent the state to a worker.
-            if (!isLent) {
+            // The task may have passed the state to a worker.
+            if (owner == Owner.LOOP) {
                 publishView();
             }
         }
     }
 
-    /** Lends the state to a worker for {@code task} as soon as possible, then publishes it and runs {@code callback} on the loop. */
+    /** Passes the state to a worker for {@code task} as soon as possible, then publishes it and runs {@code callback} on the loop. */
     public void runOnWorker(Consumer<RangeState> task, Runnable callback) {
-        if (isLent) {
+        if (owner != Owner.LOOP) {
             exclusiveTasks.add(() -> runOnWorker(task, callback));
-            return;
+        } else {
+            startBulkWorker(task, () -> {}, callback);
         }
-        isLent = true;
-        RangeVersion published = getView().data().retain();
-        environment.workers().execute(Priority.WRITE, () -> {
-            Runnable completion = runTask(task, callback);
-            environment.loop().execute(() -> {
-                isLent = false;
-                if (hasOversizedRun) {
-                    hasOversizedRun = false;
-                    budget.finishOversizedRun();
-                }
-                completion.run();
-                releaseOnWorker(published);
-                runExclusiveTasks();
-                listener.onIdle();
-            });
-        });
     }
 
     /** Only a task of {@link #runExclusively} may call it. */
@@ -199,69 +174,32 @@ public final class Applier {
         publishView();
     }
 
-    /** The caller must run the jobs of {@code runner} in the same task. */
-    void applyThrough(RaftLog log, long commitIndex, UpdateRunner runner) {
-        ReadView view = getView();
-        long maxSmallBytes = Math.clamp(
-                (commitIndex - view.appliedIndex()) * BACKLOG_ENTRY_BYTES,
-                MemoryBudget.SMALL_ENTRY_BYTES,
-                MAX_BACKLOG_BYTES);
-        boolean isLarge = log.getBytesBetween(Math.min(view.appliedIndex(), commitIndex), commitIndex) > maxSmallBytes;
-        if (isLent || view.appliedIndex() >= commitIndex || !budget.admitsEntries(isLarge, retry)) {
+    /** Starts the next run, unless one is in progress. {@link ApplyQueue#startWorkers} must follow. */
+    void applyThrough(RaftLog log, long commitIndex) {
+        long appliedIndex = view.appliedIndex();
+        if (owner != Owner.LOOP || appliedIndex >= commitIndex) {
             return;
         }
-        if (isLarge && mustWaitForMemory()) {
+        List<Entry> entries = selectRun(log, appliedIndex, commitIndex);
+        boolean isUpdateRun = RangeState.isUpdateEntry(entries.getFirst());
+        long entryBytes = log.getBytesBetween(appliedIndex, appliedIndex + entries.size());
+        boolean isLarge = isUpdateRun
+                ? entries.stream().anyMatch(entry -> entry.payload().length > MemoryBudget.SMALL_ENTRY_BYTES)
+                : entryBytes > MemoryBudget.SMALL_ENTRY_BYTES;
+        if (!budget.admitsEntries(isLarge, retry) || (isLarge && mustWaitForMemory())) {
             return;
         }
-        if (!isLarge && runner.isFull()) {
-            retry.run();
-            return;
-        }
-        List<Entry> entries = log.getEntries(view.appliedIndex() + 1, commitIndex, MAX_RUN_BYTES);
-        if (RowDemand.isNearLimit(view.data().getDictionary())
+        if (RowDemand.isNearLimit(summary.tiles())
                 && mustWaitForRenumbering(RangeState.decodeCommand(entries.getFirst()))) {
             scheduleMemoryRetry();
-            return;
-        }
-        long entryBytes = log.getBytesBetween(view.appliedIndex(), view.appliedIndex() + entries.size());
-        if (isLarge) {
-            if (budget.isOversized(entryBytes)) {
-                if (!budget.tryStartOversizedRun(retry)) {
-                    return;
-                }
-                hasOversizedRun = true;
-            }
-            applyOnWorker(entries, budget.estimateGrowth(entryBytes));
-            return;
-        }
-        List<@Nullable Command> commands = expensiveIndex > view.appliedIndex() ? List.of() : decodeCommands(entries);
-        for (int offset = 0; offset < commands.size(); offset++) {
-            if (RangeState.isExpensive(commands.get(offset))) {
-                expensiveIndex = view.appliedIndex() + 1 + offset;
-            }
-        }
-        if (expensiveIndex > view.appliedIndex()) {
-            if (!mustWaitForMemory() && budget.admitsEntries(true, retry)) {
-                applyOnWorker(entries, budget.getMaxEstimate());
-            }
-            return;
-        }
-        long maxDeltaBytes = chargedBytes + budget.getMaxEstimate();
-        List<RangeState.Result> results = new ArrayList<>(entries.size());
-        Runnable edit = () -> {
-            if (isLeaseWaitOver || !views.isLeased(leaseListener)) {
-                results.addAll(applyEntries(entries, commands, maxDeltaBytes));
-                views.publishView(state.createView());
-            }
-        };
-        updateCharge(budget.estimateGrowth(entryBytes));
-        isLent = true;
-        // Other commands, such as a split, affect the node, which must learn of them before it handles another replica.
-        if (commands.stream().allMatch(RangeState::isUpdate)) {
-            runner.addJob(entryBytes, edit, () -> finishInPlaceEdit(results, commitIndex));
+        } else if (isUpdateRun) {
+            updateCharge(budget.estimateGrowth(entryBytes));
+            owner = Owner.UPDATE_RUN;
+            queue.addJob(new UpdateRun(entries, entryBytes, chargedBytes + budget.getMaxEstimate()));
+        } else if (isLarge) {
+            applyLargeEntries(entries, entryBytes);
         } else {
-            edit.run();
-            finishInPlaceEdit(results, commitIndex);
+            applySmallEntries(entries, commitIndex);
         }
     }
 
@@ -269,10 +207,107 @@ public final class Applier {
     void close() {
         if (!isClosed) {
             isClosed = true;
-            views.close();
+            lock.close();
             updateCharge(0);
             runExclusively(closed -> closeStore(closed.getStore()));
         }
+    }
+
+    /** Freeing the tags of a range takes milliseconds. */
+    public void releaseOnWorker(RangeVersion version) {
+        environment.workers().execute(Priority.WRITE, version::release);
+    }
+
+    /** Returns the first unapplied entries, of which all or none are ordinary updates. */
+    private static List<Entry> selectRun(RaftLog log, long appliedIndex, long commitIndex) {
+        boolean isUpdateRun = RangeState.isUpdateEntry(log.getEntry(appliedIndex + 1));
+        long maxBytes = isUpdateRun ? MAX_UPDATE_RUN_BYTES : MAX_BULK_RUN_BYTES;
+        long lastIndex = appliedIndex + 1;
+        while (lastIndex < commitIndex
+                && RangeState.isUpdateEntry(log.getEntry(lastIndex + 1)) == isUpdateRun
+                && log.getBytesBetween(appliedIndex, lastIndex + 1) <= maxBytes) {
+            lastIndex++;
+        }
+        return log.getEntries(appliedIndex + 1, lastIndex, maxBytes);
+    }
+
+    private void applyLargeEntries(List<Entry> entries, long entryBytes) {
+        if (!budget.isOversized(entryBytes)) {
+            applyOnBulkWorker(entries, budget.estimateGrowth(entryBytes), () -> {});
+        } else if (budget.tryStartOversizedRun(retry)) {
+            applyOnBulkWorker(entries, budget.estimateGrowth(entryBytes), budget::finishOversizedRun);
+        }
+    }
+
+    private void applySmallEntries(List<Entry> entries, long commitIndex) {
+        List<@Nullable Command> commands = decodeCommands(entries);
+        if (commands.stream().noneMatch(RangeState::isExpensive)) {
+            // A split affects the node, which must learn of it before it handles another replica.
+            List<RangeState.Result> results = applyEntries(entries, commands, Long.MAX_VALUE);
+            publishView();
+            reportResults(results);
+            if (view.appliedIndex() < commitIndex) {
+                retry.run();
+            }
+        } else if (!mustWaitForMemory() && budget.admitsEntries(true, retry)) {
+            applyOnBulkWorker(entries, estimateGrowth(commands), () -> {});
+        }
+    }
+
+    /** A small batch may hold full chunks of IDs, and a save needs a bit for each row. */
+    private long estimateGrowth(List<@Nullable Command> commands) {
+        long pairCount = commands.stream().mapToLong(Applier::countPairs).sum();
+        return Math.min(
+                pairCount * Long.BYTES + summary.tiles().getRowCount() / Byte.SIZE + MemoryBudget.SMALL_ENTRY_BYTES,
+                budget.getMaxEstimate());
+    }
+
+    private void applyOnBulkWorker(List<Entry> entries, long estimatedGrowthBytes, Runnable cleanup) {
+        updateCharge(estimatedGrowthBytes);
+        long maxDeltaBytes = chargedBytes;
+        List<RangeState.Result> results = new ArrayList<>();
+        startBulkWorker(
+                _ -> results.addAll(applyEntries(entries, decodeCommands(entries), maxDeltaBytes)),
+                cleanup,
+                () -> reportResults(results));
+    }
+
+    /** Runs {@code cleanup} on the loop afterwards, and {@code callback} only if {@code task} has met no damage. */
+    private void startBulkWorker(Consumer<RangeState> task, Runnable cleanup, Runnable callback) {
+        owner = Owner.BULK_WORKER;
+        RangeVersion published = state.getStore().getVersion().retain();
+        environment.workers().execute(Priority.WRITE, () -> {
+            Runnable completion = runBulkTask(task, callback);
+            environment
+                    .loop()
+                    .execute(() -> finishWorker(() -> {
+                        cleanup.run();
+                        completion.run();
+                        releaseOnWorker(published);
+                    }));
+        });
+    }
+
+    /** Runs on a worker, and returns what the loop must do afterwards. */
+    private Runnable runBulkTask(Consumer<RangeState> task, Runnable callback) {
+        try {
+            task.accept(state);
+        } catch (UnreadableTagException e) {
+            return () -> listener.onDamaged(String.valueOf(e.getMessage()));
+        }
+        return () -> {
+            publishView();
+            callback.run();
+        };
+    }
+
+    private void finishWorker(Runnable completion) {
+        owner = Owner.LOOP;
+        completion.run();
+        while (owner == Owner.LOOP && !exclusiveTasks.isEmpty()) {
+            exclusiveTasks.remove().run();
+        }
+        listener.onIdle();
     }
 
     /**
@@ -301,74 +336,16 @@ public final class Applier {
         }
     }
 
-    /** {@code results} is empty if a count held the version. */
-    private void finishInPlaceEdit(List<RangeState.Result> results, long commitIndex) {
-        isLent = false;
-        if (results.isEmpty()) {
-            updateCharge(0);
-            startLeaseWait();
-        } else {
-            recordPublication();
-            reportResults(results);
-            if (getView().appliedIndex() < commitIndex) {
-                retry.run();
-            }
-        }
-        runExclusiveTasks();
-    }
-
-    private void startLeaseWait() {
-        if (leaseTimer == null) {
-            leaseTimer = environment.loop().schedule(MAX_LEASE_WAIT_NANOS, () -> {
-                isLeaseWaitOver = true;
-                retry.run();
-            });
-        }
-    }
-
-    private void runExclusiveTasks() {
-        while (!isLent && !exclusiveTasks.isEmpty()) {
-            exclusiveTasks.remove().run();
-        }
-    }
-
-    /** Runs on a worker, and returns what the loop must do afterwards. */
-    private Runnable runTask(Consumer<RangeState> task, Runnable callback) {
-        try {
-            task.accept(state);
-        } catch (UnreadableTagException e) {
-            return () -> listener.onDamaged(String.valueOf(e.getMessage()));
-        }
-        return () -> {
-            publishView();
-            callback.run();
-        };
-    }
-
     private void closeStore(RangeStore store) {
         RangeVersion version = store.getVersion().retain();
         store.close();
         releaseOnWorker(version);
     }
 
-    /** Freeing the tags of a range takes milliseconds. */
-    public void releaseOnWorker(RangeVersion version) {
-        environment.workers().execute(Priority.WRITE, version::release);
-    }
-
     private void updateCharge(long estimatedGrowthBytes) {
         long previousBytes = chargedBytes;
-        chargedBytes = isClosed ? 0 : getDeltaBytes() + estimatedGrowthBytes;
+        chargedBytes = isClosed ? 0 : summary.unsavedBytes() + estimatedGrowthBytes;
         budget.changeCharge(chargedBytes - previousBytes);
-    }
-
-    private void applyOnWorker(List<Entry> entries, long estimatedGrowthBytes) {
-        updateCharge(estimatedGrowthBytes);
-        long maxDeltaBytes = chargedBytes;
-        List<RangeState.Result> results = new ArrayList<>();
-        runOnWorker(
-                _ -> results.addAll(applyEntries(entries, decodeCommands(entries), maxDeltaBytes)),
-                () -> reportResults(results));
     }
 
     private static List<@Nullable Command> decodeCommands(List<Entry> entries) {
@@ -379,15 +356,23 @@ public final class Applier {
         return commands;
     }
 
+    private static long countPairs(@Nullable Command command) {
+        return command == null
+                ? 0
+                : command.listBatches().stream()
+                        .mapToLong(UpdateBatch::getPairCount)
+                        .sum();
+    }
+
     /** Stops after the entry that takes the unsaved edits to {@code maxDeltaBytes}, and after a split, whose right half a later failure would leak. */
     private List<RangeState.Result> applyEntries(
             List<Entry> entries, List<@Nullable Command> commands, long maxDeltaBytes) {
-        List<RangeState.Result> results = new ArrayList<>(entries.size());
-        for (int offset = 0; offset < entries.size(); offset++) {
+        List<RangeState.Result> results = new ArrayList<>(commands.size());
+        for (int offset = 0; offset < commands.size(); offset++) {
             announceTagSwitch(commands.get(offset));
             results.add(state.apply(entries.get(offset), commands.get(offset)));
             if (state.getStore().getUnsavedBytes() >= maxDeltaBytes
-                    || (offset + 1 < entries.size() && mustWaitForRenumbering(commands.get(offset + 1)))
+                    || (offset + 1 < commands.size() && mustWaitForRenumbering(commands.get(offset + 1)))
                     || results.getLast() instanceof RangeState.Result.SplitOff) {
                 break;
             }
@@ -399,32 +384,113 @@ public final class Applier {
         if (command instanceof Command.ApplyWrite applyWrite
                 && applyWrite.write().operation() instanceof Operation.ChangeTags(TagStep.Resolve resolve)
                 && resolve.isCommitted()) {
-            ReadView view = state.createView();
-            TagChange change = view.tagVersions().findStaged(resolve.operationId());
+            ReadView before = state.createView();
+            TagChange change = before.tagVersions().findStaged(resolve.operationId());
             if (change != null) {
-                listener.beforeTagSwitch(view, change);
+                listener.beforeTagSwitch(before, change);
             }
         }
     }
 
     private void publishView() {
-        views.publishView(state.createView());
-        recordPublication();
+        ReadView newView = state.createView();
+        adoptView(newView, isClosed ? summary : RangeSummary.of(state.getStore()));
+        lock.publishView(newView);
     }
 
-    private void recordPublication() {
-        if (leaseTimer != null) {
-            leaseTimer.cancel();
-            leaseTimer = null;
-            isLeaseWaitOver = false;
-        }
+    private void adoptView(ReadView newView, RangeSummary newSummary) {
+        view = newView.withoutData();
+        summary = newSummary;
         updateCharge(0);
     }
 
     private void reportResults(List<RangeState.Result> results) {
-        long index = getView().appliedIndex() - results.size();
+        long index = view.appliedIndex() - results.size();
         for (RangeState.Result result : results) {
             listener.onApplied(++index, result);
+        }
+    }
+
+    /** Decodes its entries beside the counts, and then edits. If it must wait for the lock in between, it enters the queue a second time. */
+    private final class UpdateRun implements ApplyQueue.Job {
+        private final List<Entry> entries;
+        private final long entryBytes;
+        private final long maxDeltaBytes;
+        private final List<@Nullable Command> commands = new ArrayList<>();
+
+        // Only the event loop uses these two.
+        private EventLoop.@Nullable Timer waitTimer;
+        private boolean hasEnded;
+
+        UpdateRun(List<Entry> entries, long entryBytes, long maxDeltaBytes) {
+            this.entries = entries;
+            this.entryBytes = entryBytes;
+            this.maxDeltaBytes = maxDeltaBytes;
+        }
+
+        @Override
+        public long getByteCount() {
+            return entryBytes;
+        }
+
+        @Override
+        public Runnable runOnWorker() {
+            if (commands.isEmpty()) {
+                decodeEntries();
+                if (!lock.tryLockForRun(this::resumeRun)) {
+                    return this::startWaitTimer;
+                }
+            }
+            try {
+                return applyUpdates();
+            } catch (UnreadableTagException e) {
+                return () -> finishRun(() -> listener.onDamaged(String.valueOf(e.getMessage())));
+            }
+        }
+
+        private void decodeEntries() {
+            long pairCount = 0;
+            while (commands.size() < entries.size() && pairCount < MAX_UPDATE_RUN_PAIR_COUNT) {
+                commands.add(RangeState.decodeCommand(entries.get(commands.size())));
+                pairCount += countPairs(commands.getLast());
+            }
+        }
+
+        private void resumeRun() {
+            queue.addJob(this);
+            queue.startWorkers();
+        }
+
+        private void startWaitTimer() {
+            if (!hasEnded) {
+                waitTimer = environment.loop().schedule(MAX_LOCK_WAIT_NANOS, () -> {
+                    if (lock.stopWaiting()) {
+                        environment
+                                .metrics()
+                                .counter("orthant.apply.lock.timeouts")
+                                .increment();
+                    }
+                });
+            }
+        }
+
+        private Runnable applyUpdates() {
+            List<RangeState.Result> results = applyEntries(entries, commands, maxDeltaBytes);
+            ReadView newView = state.createView();
+            lock.publishView(newView);
+            RangeSummary newSummary = RangeSummary.of(state.getStore());
+            return () -> finishRun(() -> {
+                adoptView(newView, newSummary);
+                reportResults(results);
+            });
+        }
+
+        private void finishRun(Runnable completion) {
+            hasEnded = true;
+            if (waitTimer != null) {
+                waitTimer.cancel();
+            }
+            finishWorker(completion);
         }
     }
 }

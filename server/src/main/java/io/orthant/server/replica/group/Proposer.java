@@ -2,16 +2,11 @@ package io.orthant.server.replica.group;
 
 import io.orthant.bitmap.IdInterval;
 import io.orthant.bitmap.ids.UpdateBatch;
-import io.orthant.bitmap.rows.RowDemand;
-import io.orthant.bitmap.storage.TagNameUsage;
 import io.orthant.raft.Configuration;
 import io.orthant.raft.Leader;
-import io.orthant.raft.RaftLog;
-import io.orthant.server.replica.limits.LimitExchange.Limits;
+import io.orthant.server.replica.group.WriteAdmission.Refusal;
+import io.orthant.server.replica.group.WriteAdmission.Reservation;
 import io.orthant.server.replica.limits.MemoryBudget;
-import io.orthant.server.replica.limits.ProducerBudget;
-import io.orthant.server.replica.limits.RowLimit;
-import io.orthant.server.replica.limits.TagBudget;
 import io.orthant.server.replica.range.Command;
 import io.orthant.server.replica.range.ImportLanes;
 import io.orthant.server.replica.range.LocalReplica.WriteCallback;
@@ -19,24 +14,26 @@ import io.orthant.server.replica.range.Operation;
 import io.orthant.server.replica.range.Outcome;
 import io.orthant.server.replica.range.ProducerTable;
 import io.orthant.server.replica.range.RangeDescriptor;
-import io.orthant.server.replica.range.ReadView;
 import io.orthant.server.replica.range.Write;
 import io.orthant.server.replica.state.RangeState;
-import io.orthant.server.replica.streams.StreamTable;
-import io.orthant.server.replica.tags.TagOperation;
-import io.orthant.server.replica.tags.TagOperationRegistry;
-import io.orthant.server.replica.tags.TagStep;
 import io.orthant.server.runtime.EventLoop;
 import io.orthant.server.trace.Stage;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** The proposals of one leadership term, from their admission to their acknowledgement. */
-final class Proposer {
+/**
+ * The proposals of one leadership term, from their admission to their acknowledgement. An ordinary update is first unappended, and shares
+ * one entry with all others that arrive before the next flush. Any other command gets its entry at once. A proposal then waits for its
+ * commit, for its result from the {@link Applier}, and finally until a majority knows of the commit.
+ */
+final class Proposer implements WriteAdmission.Proposals {
     /** A range without writes advances its clock this often. An election loses up to as much, and tags expire as much later. */
     private static final long CLOCK_PERIOD_NANOS = TimeUnit.SECONDS.toNanos(10);
 
@@ -46,50 +43,59 @@ final class Proposer {
     /** A commit shows for this long that the range can commit. It is above the longest backoff of a refused write. */
     private static final long RECENT_COMMIT_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+    /** Larger updates get entries of their own, which apply on a copy, so that counts need not wait for them. */
+    private static final int MAX_SHARED_PAIR_COUNT = 1 << 15;
+
+    private static final int MAX_SHARED_WRITE_BYTES = 1 << 20;
+
+    /** An upper bound of a write's interval, numbers and lengths in an entry. */
+    private static final long WRITE_OVERHEAD_BYTES = 64;
+
+    /** A command, or one of the writes that share an entry. */
     private static final class Proposal {
-        final long index;
         final WriteCallback callback;
 
-        /** Empty unless the entry is a write. Its batch is not kept. */
+        /** Empty unless the command is a write. Its batch is not kept. */
         final String producerId;
 
         final long sequence;
+
+        /** 0 until the entry is appended. */
+        long index;
+
+        Reservation reservation = Reservation.NONE;
         Outcome outcome = Outcome.DONE;
         long count;
-        long reservedTagBytes;
 
-        Proposal(long index, Command command, WriteCallback callback) {
+        Proposal(Command command, WriteCallback callback) {
             Write write = command instanceof Command.ApplyWrite applyWrite ? applyWrite.write() : null;
             producerId = write == null ? "" : write.producerId();
             sequence = write == null ? 0 : write.sequence();
-            this.index = index;
             this.callback = callback;
         }
     }
 
     private final EventLoop loop;
-    private final MemoryBudget memory;
     private final LeaderTerm term;
     private final Leader leader;
+    private final WriteAdmission admission;
     private final Queue<Proposal> uncommitted = new ArrayDeque<>();
     private final Queue<Proposal> unapplied = new ArrayDeque<>();
     private final Queue<Proposal> unacknowledged = new ArrayDeque<>();
 
-    /** The entries through this index are not in {@link #unapplied}. */
-    private final long inheritedIndex;
+    /** The updates that will share the next entry, and their proposals. */
+    private final List<Command.ApplyWrite> unappendedWrites = new ArrayList<>();
 
-    private final RowLimit rowLimit;
+    private final List<Proposal> unappended = new ArrayList<>();
+    private long unappendedBytes;
     private long clockNanos;
-    private long lastSaveIndex;
     private long recentCommitEndNanos;
 
     Proposer(EventLoop loop, MemoryBudget memory, LeaderTerm term) {
         this.loop = loop;
-        this.memory = memory;
         this.term = term;
         leader = term.leader();
-        inheritedIndex = term.raft().getLog().getLastIndex();
-        rowLimit = new RowLimit(inheritedIndex);
+        admission = new WriteAdmission(memory, term, this);
         clockNanos = loop.getNanoTime();
         recentCommitEndNanos = clockNanos;
     }
@@ -99,66 +105,30 @@ final class Proposer {
     }
 
     void proposeWrite(Write write, WriteCallback callback) {
-        int maxProducerCount = ProducerTable.getMaxProducerCount(write);
-        Write fence = ImportLanes.createFence(write);
-        Write importRequest = ImportLanes.isReplace(write) ? write : fence;
-        Limits limits = combineLimits();
-
-        // Narrower bounds come from a split that this leader has not applied yet, so the log decides about them.
-        IdInterval interval = term.getDescriptor().interval();
-        if (write.interval().firstId() != interval.firstId() || write.interval().lastId() > interval.lastId()) {
-            callback.onOutcome(Outcome.WRONG_RANGE, 0);
-        } else if (!leader.hasLiveQuorum()) {
-            callback.onOutcome(Outcome.NOT_LEADER, 0);
-        } else if (!admitsProducer(write, maxProducerCount, limits.producerUsagePercent())) {
-            callback.onOutcome(Outcome.PRODUCER_LIMIT, 0);
-        } else if ((fence != null && hasLaterWrite(fence))
-                || (importRequest != null && ImportLanes.hasLegacyImport(importRequest, this::getLastSequence))) {
-            callback.onOutcome(Outcome.STALE_SEQUENCE, 0);
-        } else if (limits.isDiskLow() && needsDiskSpace(write.operation())) {
-            callback.onOutcome(Outcome.LOW_DISK, 0);
-        } else if (leader.isTransferring()
-                || (importRequest != null && term.getAppliedIndex() < inheritedIndex)
-                || !tryReserveMemory(write.operation())) {
-            callback.onOutcome(Outcome.BUSY, 0);
-        } else {
-            proposeIfTagsFit(write, fence, maxProducerCount, limits, callback);
+        switch (admission.admitWrite(write)) {
+            case Refusal(Outcome outcome) -> callback.onOutcome(outcome, 0);
+            case Reservation reservation -> {
+                int maxProducerCount = ProducerTable.getMaxProducerCount(write);
+                Write fence = ImportLanes.createFence(write);
+                Proposal proposal = fence != null
+                        ? proposeImportBatch(write, fence, maxProducerCount, callback)
+                        : proposeWrite(write, maxProducerCount, isShareable(write), callback);
+                proposal.reservation = reservation;
+            }
         }
     }
 
-    private void proposeIfTagsFit(
-            Write write, @Nullable Write fence, int maxProducerCount, Limits limits, WriteCallback callback) {
-        // The cluster of a backup may have exceeded the limits for clients.
-        boolean isRestore = write.operation() instanceof Operation.Restore;
-        long freeTagBytes = isRestore ? limits.freeTagRecoveryBytes() : limits.freeTagBytes();
-        long freeReferenceBytes = isRestore ? limits.freeTagRecoveryBytes() : limits.freeTagReferenceBytes();
-        TagBudget tags = memory.getTagBudget();
-        long shareBytes = isRestore ? freeTagBytes : limits.tagShareBytes();
-        long usableBytes = isRestore ? freeTagBytes : limits.usableTagBytes();
-        ReadView view = term.applier().getView();
-        long tagBytes = tags.estimateNewBytes(write.operation(), view, freeTagBytes, Math.min(shareBytes, usableBytes));
-        if (tagBytes > shareBytes && tagBytes <= freeTagBytes) {
-            memory.getLimitExchange().requestTagClaim(term.raft().getLog().getLatestConfiguration());
+    /** Appends the entry of the updates that have been admitted since the last one. */
+    void appendSharedEntry() {
+        if (unappended.isEmpty()) {
+            return;
         }
-        RowDemand rows = rowLimit.findAdmissibleDemand(write, view);
-        if (tagBytes > freeTagBytes
-                || !TagBudget.admitsReferences(write.operation(), view, freeReferenceBytes)
-                || !TagBudget.admitsMasks(write.operation(), view, limits.freeTagRecoveryBytes())) {
-            tags.recordRefusal();
-            callback.onOutcome(Outcome.TAG_LIMIT, 0);
-        } else if (rows == null || (tagBytes > 0 && tags.getReservedBytes() + tagBytes > usableBytes)) {
-            callback.onOutcome(Outcome.BUSY, 0);
-        } else {
-            tags.reserveBytes(tagBytes);
-            Proposal proposal = fence != null
-                    ? proposeImportBatch(write, fence, maxProducerCount, callback)
-                    : propose(null, new Command.ApplyWrite(write, takeElapsedMillis(), maxProducerCount), callback);
-            proposal.reservedTagBytes = tagBytes;
-            rowLimit.recordProposal(proposal.index, rows);
-            if (isSave(write.operation())) {
-                lastSaveIndex = proposal.index;
-            }
+        if (leader.isTransferring()) {
+            refuseUnappended(Outcome.BUSY);
+            return;
         }
+        long index = leader.append(null, RangeState.encodeCommand(new Command.ApplyWrites(unappendedWrites)));
+        takeUnappended().forEach(proposal -> recordAppend(proposal, index));
     }
 
     /**
@@ -168,31 +138,51 @@ final class Proposer {
     private Proposal proposeImportBatch(Write batch, Write fence, int maxProducerCount, WriteCallback callback) {
         // A lane continues only after an acknowledgement, so an earlier attempt with this sequence has applied the
         // batch.
-        boolean isDuplicate = hasLaterWrite(batch);
+        boolean isDuplicate = getLastSequence(batch.producerId()) > batch.sequence();
         byte[] updates = Objects.requireNonNull(batch.operation().findBatch());
-        boolean needsEntry = !isDuplicate || UpdateBatch.wrap(updates).skipsUnknownUsers();
-        Proposal fenceProposal = propose(
-                null,
-                new Command.ApplyWrite(fence, takeElapsedMillis(), maxProducerCount),
-                needsEntry ? (_, _) -> {} : callback);
-        if (!needsEntry) {
-            return fenceProposal;
+        if (isDuplicate && !UpdateBatch.wrap(updates).skipsUnknownUsers()) {
+            return proposeWrite(fence, maxProducerCount, true, callback);
         }
         // The lane has forgotten how many pairs the duplicate skipped, so they are counted again.
         Write write = isDuplicate
                 ? new Write(
                         batch.interval(), batch.producerId(), batch.sequence(), new Operation.FindUnknownUsers(updates))
                 : batch;
-        return propose(null, new Command.ApplyWrite(write, 0, maxProducerCount), callback);
+        // A fence of the other kind would end each run of a load.
+        boolean isShared = isShareable(write);
+        proposeWrite(fence, maxProducerCount, isShared, (_, _) -> {});
+        return proposeWrite(write, maxProducerCount, isShared, callback);
     }
 
-    private boolean hasLaterWrite(Write write) {
-        return getLastSequence(write.producerId()) > write.sequence();
+    private static boolean isShareable(Write write) {
+        byte[] batch = write.operation().findBatch();
+        return write.operation().isUpdate()
+                && write.operation().estimateEncodedBytes() <= MAX_SHARED_WRITE_BYTES
+                && (batch == null || UpdateBatch.wrap(batch).getPairCount() <= MAX_SHARED_PAIR_COUNT);
     }
 
-    /** Returns the highest sequence of {@code producerId} in the applied entries and in those of this term, or -1. */
-    private long getLastSequence(String producerId) {
-        return unapplied.stream()
+    private Proposal proposeWrite(Write write, int maxProducerCount, boolean isShared, WriteCallback callback) {
+        Command.ApplyWrite command = new Command.ApplyWrite(write, takeElapsedMillis(), maxProducerCount);
+        if (!isShared) {
+            return propose(null, command, callback);
+        }
+        long byteCount = WRITE_OVERHEAD_BYTES
+                + write.producerId().length()
+                + write.operation().estimateEncodedBytes();
+        // Sharing must not turn small entries into a large one, which has lower memory limits.
+        if (unappendedBytes + byteCount > MemoryBudget.SMALL_ENTRY_BYTES) {
+            appendSharedEntry();
+        }
+        unappendedWrites.add(command);
+        unappended.add(new Proposal(command, callback));
+        unappendedBytes += byteCount;
+        term.scheduleFlush();
+        return unappended.getLast();
+    }
+
+    @Override
+    public long getLastSequence(String producerId) {
+        return Stream.concat(unapplied.stream(), unappended.stream())
                 .filter(proposal -> proposal.producerId.equals(producerId))
                 .mapToLong(proposal -> proposal.sequence)
                 .reduce(term.applier().getProducers().getLastSequence(producerId), Math::max);
@@ -223,18 +213,16 @@ final class Proposer {
                 || configuration.getVoterCount() > MemberChange.MAX_STABLE_VOTER_COUNT
                 || !term.canChangeConfiguration()) {
             callback.accept(Outcome.BUSY);
-        } else if (!ProducerBudget.admitsSplit(
-                term.applier().getProducers(), combineLimits().producerUsagePercent())) {
-            callback.accept(Outcome.PRODUCER_LIMIT);
-        } else if (TagNameUsage.getReferenceBytes(term.applier().getView().data())
-                > combineLimits().freeTagReferenceBytes()) {
-            memory.getTagBudget().recordRefusal();
-            callback.accept(Outcome.TAG_LIMIT);
         } else {
-            propose(
-                    configuration.withNextGeneration(),
-                    new Command.Split(atId),
-                    (outcome, _) -> callback.accept(outcome));
+            Outcome refusal = admission.findSplitRefusal();
+            if (refusal != null) {
+                callback.accept(refusal);
+            } else {
+                propose(
+                        configuration.withNextGeneration(),
+                        new Command.Split(atId),
+                        (outcome, _) -> callback.accept(outcome));
+            }
         }
     }
 
@@ -252,12 +240,17 @@ final class Proposer {
     }
 
     void recordResult(long index, RangeState.Result result) {
-        Proposal proposal = unapplied.peek();
-        if (proposal != null && proposal.index == index) {
-            unacknowledged.add(unapplied.remove());
-            memory.getTagBudget().releaseBytes(proposal.reservedTagBytes);
+        List<RangeState.Result> results =
+                result instanceof RangeState.Result.Shared shared ? shared.results() : List.of(result);
+        for (RangeState.Result part : results) {
+            if (unapplied.isEmpty() || unapplied.element().index != index) {
+                return;
+            }
+            Proposal proposal = unapplied.remove();
+            unacknowledged.add(proposal);
+            admission.releaseReservation(proposal.reservation);
             proposal.callback.getTrace().endStage(Stage.APPLY, loop.getNanoTime());
-            if (result instanceof RangeState.Result.Completed completed) {
+            if (part instanceof RangeState.Result.Completed completed) {
                 proposal.outcome = completed.outcome();
                 proposal.count = completed.count();
                 if (completed.payload() != null) {
@@ -277,68 +270,21 @@ final class Proposer {
 
     void close() {
         acknowledgeProposals();
-        unapplied.forEach(proposal -> memory.getTagBudget().releaseBytes(proposal.reservedTagBytes));
+        unapplied.forEach(proposal -> admission.releaseReservation(proposal.reservation));
         unacknowledged.addAll(unapplied);
         unapplied.clear();
         while (!unacknowledged.isEmpty()) {
             unacknowledged.remove().callback.onOutcome(Outcome.UNKNOWN, 0);
         }
-    }
-
-    private boolean admitsProducer(Write write, int maxProducerCount, int usagePercent) {
-        if (write.operation() instanceof Operation.Ingest ingest) {
-            StreamTable streams = term.applier().getView().streams();
-            long newCount = streams.countNewStreams(ingest.changes());
-            return newCount == 0
-                    || (usagePercent < ProducerBudget.NEW_PRODUCER_PERCENT
-                            && streams.getStreamCount() + newCount <= StreamTable.MAX_STREAM_COUNT);
-        }
-        ProducerTable table = term.applier().getProducers();
-        return usagePercent < ProducerBudget.getLimitPercent(write, maxProducerCount)
-                || write.operation() instanceof Operation.PutMetadata
-                || !write.operation().recordsProducer()
-                || (usagePercent < ProducerBudget.COPY_PERCENT
-                        ? table.hasProducer(write.producerId())
-                        : table.hasUnsharedRecord(write.producerId()));
-    }
-
-    private Limits combineLimits() {
-        return memory.getLimitExchange().combineReports(term.raft().getLog().getLatestConfiguration(), leader);
-    }
-
-    /** Drops of any size go on, since they free space. */
-    private static boolean needsDiskSpace(Operation operation) {
-        byte[] batch = operation.findBatch();
-        return isSave(operation) || (batch != null && batch.length > MemoryBudget.SMALL_ENTRY_BYTES);
-    }
-
-    private boolean tryReserveMemory(Operation operation) {
-        int byteCount = operation.estimateEncodedBytes();
-        // The other steps are small, and an overload must not keep an admitted operation from ending.
-        if (byteCount == 0) {
-            return true;
-        }
-        if (memory.exceedsStalledLimit() && !checkRecentCommit()) {
-            return false;
-        }
-        boolean isLarge = byteCount > MemoryBudget.SMALL_ENTRY_BYTES;
-        RaftLog log = term.raft().getLog();
-        long unappliedBytes = log.getBytesBetween(term.getAppliedIndex(), log.getLastIndex());
-        // A save adds a whole audience to the delta, and the budget sees its size only once it is applied.
-        boolean isSave = isSave(operation);
-        if (unappliedBytes > memory.getUnappliedLimit() * (isLarge ? 1 : 2)
-                || (isSave && lastSaveIndex > term.getAppliedIndex())
-                || (operation instanceof Operation.ChangeTags(TagStep.Begin begin) && !admitsOpenOperation(begin))) {
-            return false;
-        }
-        return memory.tryReserve(byteCount, isLarge || isSave);
+        refuseUnappended(Outcome.NOT_LEADER);
     }
 
     /**
      * Returns whether a proposal has committed recently. If not, an idle range proposes an entry of a few bytes, whose commit
      * admits the retry. A live quorum is no evidence, since a follower on a stalled disk answers heartbeats.
      */
-    private boolean checkRecentCommit() {
+    @Override
+    public boolean checkRecentCommit() {
         if (loop.getNanoTime() - recentCommitEndNanos < 0) {
             return true;
         }
@@ -348,32 +294,39 @@ final class Proposer {
         return false;
     }
 
-    /** An operation that equals an open one joins that one or is blocked by it. */
-    private boolean admitsOpenOperation(TagStep.Begin begin) {
-        TagOperationRegistry registry = term.applier().getView().tagRegistry();
-        return !begin.operation().isLarge()
-                || registry.estimateEncodedBytes() <= memory.getOpenOperationLimit()
-                || registry.openOperations().values().stream()
-                        .anyMatch(open -> open.begin().operation().equals(begin.operation()));
-    }
-
-    private static boolean isSave(Operation operation) {
-        return operation instanceof Operation.ChangeTags(TagStep.Stage stage)
-                && stage.operation() instanceof TagOperation.Save;
-    }
-
     private long takeElapsedMillis() {
         long elapsedMillis = TimeUnit.NANOSECONDS.toMillis(loop.getNanoTime() - clockNanos);
         clockNanos += TimeUnit.MILLISECONDS.toNanos(elapsedMillis);
         return elapsedMillis <= MAX_CLOCK_STEP_MILLIS ? elapsedMillis : 0;
     }
 
+    /** Appends an entry for {@code command} alone, after the updates that were admitted before it. */
     private Proposal propose(@Nullable Configuration configuration, Command command, WriteCallback callback) {
-        Proposal proposal =
-                new Proposal(leader.append(configuration, RangeState.encodeCommand(command)), command, callback);
-        uncommitted.add(proposal);
-        unapplied.add(proposal);
+        appendSharedEntry();
+        Proposal proposal = new Proposal(command, callback);
+        recordAppend(proposal, leader.append(configuration, RangeState.encodeCommand(command)));
         term.scheduleFlush();
         return proposal;
+    }
+
+    private void recordAppend(Proposal proposal, long index) {
+        proposal.index = index;
+        uncommitted.add(proposal);
+        unapplied.add(proposal);
+    }
+
+    private void refuseUnappended(Outcome outcome) {
+        for (Proposal proposal : takeUnappended()) {
+            admission.releaseReservation(proposal.reservation);
+            proposal.callback.onOutcome(outcome, 0);
+        }
+    }
+
+    private List<Proposal> takeUnappended() {
+        List<Proposal> taken = List.copyOf(unappended);
+        unappended.clear();
+        unappendedWrites.clear();
+        unappendedBytes = 0;
+        return taken;
     }
 }

@@ -37,6 +37,7 @@ import io.orthant.server.transport.Transport;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -58,6 +59,8 @@ public final class Replica implements LocalReplica {
         NodeStore getStore();
 
         RaftChannel getChannel();
+
+        ApplyQueue getApplyQueue();
 
         void scheduleFlush(Replica replica);
 
@@ -107,29 +110,30 @@ public final class Replica implements LocalReplica {
         Environment environment = host.getEnvironment();
         loop = environment.loop();
         viewWaiters = new ViewWaiters(loop, () -> isClosed ? null : getView());
-        applier = new Applier(environment, host.getMemory().getDeltaBudget(), state, new Applier.Listener() {
-            @Override
-            public void onApplied(long index, RangeState.Result result) {
-                handleResult(index, result);
-            }
+        applier = new Applier(
+                environment, host.getMemory().getDeltaBudget(), host.getApplyQueue(), state, new Applier.Listener() {
+                    @Override
+                    public void onApplied(long index, RangeState.Result result) {
+                        handleResult(index, result);
+                    }
 
-            @Override
-            public void beforeTagSwitch(ReadView view, TagChange change) {
-                switchListener.accept(view, change);
-            }
+                    @Override
+                    public void beforeTagSwitch(ReadView view, TagChange change) {
+                        switchListener.accept(view, change);
+                    }
 
-            @Override
-            public void onIdle() {
-                scheduleFlush();
-            }
+                    @Override
+                    public void onIdle() {
+                        scheduleFlush();
+                    }
 
-            @Override
-            public void onDamaged(String reason) {
-                if (!isClosed) {
-                    host.discardReplica(Replica.this, reason);
-                }
-            }
-        });
+                    @Override
+                    public void onDamaged(String reason) {
+                        if (!isClosed) {
+                            host.discardReplica(Replica.this, reason);
+                        }
+                    }
+                });
         announcedView = applier.getView();
         rangeId = announcedView.descriptor().getRangeId();
         openedIndex = hardState.commitIndex();
@@ -176,7 +180,8 @@ public final class Replica implements LocalReplica {
     /** Returns the heap that a checkpoint of the whole log would release. */
     public long getDirtyBytes() {
         RaftLog log = raft.getLog();
-        return log.getBytesBetween(persistence.getImageIndex(), log.getLastIndex()) + applier.getDeltaBytes();
+        return log.getBytesBetween(persistence.getImageIndex(), log.getLastIndex())
+                + applier.getSummary().unsavedBytes();
     }
 
     /** Returns the heap of the uncommitted entries if none has committed for a second, and otherwise 0. */
@@ -276,8 +281,13 @@ public final class Replica implements LocalReplica {
     }
 
     @Override
-    public @Nullable ViewLease leaseView(long leaderTerm) {
+    public CompletableFuture<@Nullable ViewLease> leaseView(long leaderTerm) {
         return applier.leaseView(leaderTerm);
+    }
+
+    @Override
+    public @Nullable ViewLease tryLeaseView() {
+        return applier.tryLeaseView();
     }
 
     @Override
@@ -428,16 +438,20 @@ public final class Replica implements LocalReplica {
         }
     }
 
-    /** Sends and persists what the inputs have made due. {@link #startFlush} must follow. */
+    /** Sends and persists what the inputs have made due. {@link #finishFlush} must follow. */
     public void flushRaft() {
         if (!isClosed && persistence.isDurable()) {
+            Leadership current = updateLeadership();
+            if (current != null) {
+                current.proposer().appendSharedEntry();
+            }
             raft.flush();
             persistence.writeChanges();
         }
     }
 
-    /** Sends, persists and applies all that the inputs since the last call have made due. {@link #finishFlush} must follow. */
-    public void startFlush(UpdateRunner runner) {
+    /** Starts to apply the committed entries, and acts on the applied ones. {@link ApplyQueue#startWorkers} must follow. */
+    public void finishFlush() {
         isFlushScheduled = false;
         if (isClosed) {
             return;
@@ -447,15 +461,11 @@ public final class Replica implements LocalReplica {
         if (current != null) {
             current.proposer().recordCommit(raft.getCommitIndex());
         }
-        applier.applyThrough(raft.getLog(), raft.getCommitIndex(), runner);
-    }
-
-    /** Acts on the applied entries, after the jobs that {@link #startFlush} added have run. */
-    public void finishFlush() {
+        applier.applyThrough(raft.getLog(), raft.getCommitIndex());
         if (isClosed) {
             return;
         }
-        Leadership current = updateLeadership();
+        current = updateLeadership();
         announceChange();
         if (current != null && !isClosed) {
             current.proposer().acknowledgeProposals();
@@ -486,8 +496,8 @@ public final class Replica implements LocalReplica {
     /** Dense IDs take less than the estimated growth, in files as in their entries. */
     private long estimateStoredBytes() {
         long entryBytes = raft.getLog().getBytesBetween(persistence.getImageIndex(), getAppliedIndex());
-        return Math.max(
-                applier.getFileBytes() + Math.min(applier.getGrowthBytes(), entryBytes), applier.getMinStoredBytes());
+        RangeSummary summary = applier.getSummary();
+        return Math.max(summary.fileBytes() + Math.min(summary.growthBytes(), entryBytes), summary.minStoredBytes());
     }
 
     private boolean hasAppliedOwnTerm() {

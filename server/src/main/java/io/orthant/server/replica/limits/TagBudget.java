@@ -16,6 +16,7 @@ import io.orthant.server.runtime.Environment;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -168,7 +169,9 @@ public final class TagBudget {
 
     private static NameCost createReferenceCost(ReadView view) {
         return (bytes, offset, length) ->
-                TagNameUsage.isReferenced(view.data(), bytes, offset, length) ? 0 : TagNameUsage.REFERENCE_BYTES;
+                view.leasedData() != null && TagNameUsage.isReferenced(view.data(), bytes, offset, length)
+                        ? 0
+                        : TagNameUsage.REFERENCE_BYTES;
     }
 
     /** Returns the cost of the mask that {@link TagStager} needs for {@code update}, or 0 if it needs none. */
@@ -223,15 +226,26 @@ public final class TagBudget {
         return byteCount;
     }
 
-    /** @param versions the published version of each replica */
-    public void updateUsage(Environment environment, List<RangeVersion> versions) {
+    /** The names of one version of a range; see {@link TagNameUsage}. */
+    public record Usage(long maxNameBytes, long referenceBytes, int dropCount, boolean hasPurgeableNames) {
+        public static Usage of(RangeVersion version) {
+            return new Usage(
+                    TagNameUsage.getMaxBytes(version),
+                    TagNameUsage.getReferenceBytes(version),
+                    TagNameUsage.getDropCount(version),
+                    TagNameUsage.hasPurgeableNames(version));
+        }
+    }
+
+    /** @param retainVersions returns the replicas' versions for a measurement, which releases them */
+    public void updateUsage(Environment environment, List<Usage> usages, Supplier<List<RangeVersion>> retainVersions) {
         long unsharedBytes = 0;
         long dropCount = 0;
         referenceBytes = 0;
-        for (RangeVersion version : versions) {
-            unsharedBytes += TagNameUsage.getMaxBytes(version);
-            referenceBytes += TagNameUsage.getReferenceBytes(version);
-            dropCount += TagNameUsage.getDropCount(version);
+        for (Usage usage : usages) {
+            unsharedBytes += usage.maxNameBytes;
+            referenceBytes += usage.referenceBytes;
+            dropCount += usage.dropCount;
         }
         long createdBytes = TagNameUsage.getCreatedBytes();
         if (unsharedBytes <= limitBytes / 2) {
@@ -243,7 +257,7 @@ public final class TagBudget {
                     environment,
                     List.of(unsharedBytes, dropCount),
                     () -> {
-                        versions.forEach(RangeVersion::retain);
+                        List<RangeVersion> versions = retainVersions.get();
                         return () -> measureAndRelease(versions);
                     },
                     distinctBytes -> {

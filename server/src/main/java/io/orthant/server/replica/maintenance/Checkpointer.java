@@ -2,15 +2,16 @@ package io.orthant.server.replica.maintenance;
 
 import io.orthant.bitmap.storage.RangeStore;
 import io.orthant.bitmap.storage.RangeVersion;
-import io.orthant.bitmap.storage.TagNameUsage;
 import io.orthant.raft.RaftNode;
 import io.orthant.server.replica.group.Replica;
 import io.orthant.server.replica.group.ReplicaRegistry;
 import io.orthant.server.replica.limits.MemoryBudget;
+import io.orthant.server.replica.limits.TagBudget;
 import io.orthant.server.replica.range.ImageMetadata;
 import io.orthant.server.replica.range.ProducerTable;
 import io.orthant.server.replica.range.RangeImage;
 import io.orthant.server.replica.range.ReadView;
+import io.orthant.server.replica.range.ViewLease;
 import io.orthant.server.replica.store.CompactionPolicy.Urgency;
 import io.orthant.server.replica.store.ReplicaPersistence;
 import io.orthant.server.runtime.Environment;
@@ -118,17 +119,28 @@ public final class Checkpointer {
 
     /** Only a checkpoint releases the names of dropped tags. */
     private void updateTagUsage() {
-        List<RangeVersion> versions = new ArrayList<>();
+        List<TagBudget.Usage> usages = new ArrayList<>();
         for (Replica replica : host.getReplicas()) {
-            RangeVersion version = replica.getApplier().getView().data();
-            versions.add(version);
-            if (memory.getTagBudget().isHalfFull()
-                    && TagNameUsage.hasPurgeableNames(version)
-                    && !running.contains(replica)) {
+            TagBudget.Usage usage = replica.getApplier().getSummary().tagUsage();
+            usages.add(usage);
+            if (memory.getTagBudget().isHalfFull() && usage.hasPurgeableNames() && !running.contains(replica)) {
                 requested.add(replica);
             }
         }
-        memory.getTagBudget().updateUsage(environment, versions);
+        memory.getTagBudget().updateUsage(environment, usages, this::retainVersions);
+    }
+
+    /** Omits the ranges that are being edited, whose names other ranges mostly have too. */
+    private List<RangeVersion> retainVersions() {
+        List<RangeVersion> versions = new ArrayList<>();
+        for (Replica replica : host.getReplicas()) {
+            try (ViewLease lease = replica.tryLeaseView()) {
+                if (lease != null) {
+                    versions.add(lease.getView().data().retain());
+                }
+            }
+        }
+        return versions;
     }
 
     private void sortTagNames() {

@@ -1,9 +1,9 @@
 package io.orthant.server.replica.maintenance;
 
+import io.orthant.bitmap.storage.RangeStore;
 import io.orthant.server.replica.group.Replica;
 import io.orthant.server.replica.range.ImageMetadata;
 import io.orthant.server.replica.range.RangeImage;
-import io.orthant.server.replica.range.ReadView;
 import io.orthant.server.replica.state.RangeState;
 import io.orthant.server.replica.state.TagRecordExpiry;
 import io.orthant.server.replica.tags.TagVersions;
@@ -48,9 +48,12 @@ final class LeaderlessRecordExpiry {
 
     /** Each check repeats the request until an image lacks the records, since a checkpoint can fail. */
     private void expireRecords(Replica replica) {
-        ReadView view = replica.getApplier().getView();
-        TagVersions versions = view.tagVersions();
-        long dropId = TagRecordExpiry.findLastDropId(versions, view.data(), versions.completedId());
+        RangeStore store = replica.getApplier().findIdleStore();
+        if (store == null) {
+            return;
+        }
+        TagVersions versions = replica.getView().tagVersions();
+        long dropId = TagRecordExpiry.findLastDropId(versions, store.getVersion(), versions.completedId());
         if (dropId > 0) {
             replica.getApplier().runExclusively(RangeState::expireCompletedDrops);
         }

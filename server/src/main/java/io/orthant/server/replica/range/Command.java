@@ -1,5 +1,7 @@
 package io.orthant.server.replica.range;
 
+import io.orthant.bitmap.ids.UpdateBatch;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 
@@ -11,13 +13,30 @@ public sealed interface Command {
             CompareDigests.class,
             AdvanceClock.class,
             ApplyWrite.class,
-            Reconcile.class);
+            Reconcile.class,
+            ApplyWrites.class);
 
     /**
      * @param elapsedMillis monotonic time since this leader's previous write, so no clock jump expires a producer
      * @param maxProducerCount a range that remembers this many producers refuses the write of a new one
      */
-    record ApplyWrite(Write write, long elapsedMillis, int maxProducerCount) implements Command {}
+    record ApplyWrite(Write write, long elapsedMillis, int maxProducerCount) implements Command {
+        @Override
+        public List<UpdateBatch> listBatches() {
+            byte[] batch = write.operation().findBatch();
+            return batch == null ? List.of() : List.of(UpdateBatch.wrap(batch));
+        }
+    }
+
+    /** Ordinary updates that share one entry. Each has its own producer or offsets, and its own outcome. */
+    record ApplyWrites(List<ApplyWrite> writes) implements Command {
+        @Override
+        public List<UpdateBatch> listBatches() {
+            List<UpdateBatch> batches = new ArrayList<>(writes.size());
+            writes.forEach(write -> batches.addAll(write.listBatches()));
+            return batches;
+        }
+    }
 
     /** A write in a log of format version 1. Its replay must refuse what was refused then. */
     record ApplyWriteV1(Write write, long elapsedMillis) {
@@ -53,4 +72,9 @@ public sealed interface Command {
 
     /** @param createsRightHalf false if that half still has a replica, so that the range only gives up its IDs */
     record LostSplit(long atId, boolean createsRightHalf) {}
+
+    /** Returns the batches of the command's writes, in order. */
+    default List<UpdateBatch> listBatches() {
+        return List.of();
+    }
 }

@@ -4,6 +4,7 @@ import io.orthant.raft.Configuration;
 import io.orthant.server.replica.tags.TagChange;
 import io.orthant.server.trace.Trace;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -48,15 +49,22 @@ public interface LocalReplica {
     /** Returns the last configuration in the log, which may be uncommitted. */
     Configuration getLatestConfiguration();
 
-    /** Returns the applied version, however stale. */
+    /** Returns the applied version without its data, however stale. */
     ReadView getView();
 
-    /** Returns the applied version for a count, with the {@code leaderTerm} of an earlier view, or null once the replica is closed. Small updates wait a few milliseconds for the lease to end. Workers call it. */
+    /**
+     * Leases the newest version, with the {@code leaderTerm} of an earlier view; null once the replica is closed. Any thread may call it.
+     * Updates wait for the lease to end. If they have their turn now, the future completes afterwards on their thread, so its
+     * dependent actions must be short.
+     */
+    CompletableFuture<@Nullable ViewLease> leaseView(long leaderTerm);
+
+    /** Returns the newest version at once, or null while it is being edited and after the close. Updates copy it instead of waiting. */
     @Nullable
-    ViewLease leaseView(long leaderTerm);
+    ViewLease tryLeaseView();
 
     /**
-     * Passes the applied version to {@code callback} once it includes {@code minimumIndex} and all that this replica
+     * Passes the applied version, without its data, to {@code callback} once it includes {@code minimumIndex} and all that this replica
      * may have acknowledged or, unless it leads, knows to be committed; usually before this method returns. Passes null if that takes over a second,
      * if the replica closes, or at once if it is a follower with a long backlog.
      */

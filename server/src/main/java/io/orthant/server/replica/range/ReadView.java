@@ -10,11 +10,13 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
- * One applied version of a range (I3). Its {@code data} is readable only in the task of the event loop that
- * obtained it, unless that is retained or leased.
+ * One applied version of a range (I3).
  *
+ * @param leasedData null in the event loop's views, since a worker may be editing the tags; a {@link ViewLease} has it
  * @param leaderTerm the term that the replica leads, if it has applied an entry of that term; otherwise 0
  * @param metadata empty except in the system range
  * @param tagRegistry empty except in the first range
@@ -24,12 +26,16 @@ public record ReadView(
         RangeDescriptor descriptor,
         long appliedIndex,
         long leaderTerm,
-        RangeVersion data,
+        @Nullable RangeVersion leasedData,
         Map<String, String> metadata,
         TagVersions tagVersions,
         TagOperationRegistry tagRegistry,
         StreamTable streams,
         long clockMillis) {
+    /** Returns the tags, and throws unless this view comes from a lease. */
+    public RangeVersion data() {
+        return Objects.requireNonNull(leasedData, "the view is not leased, so it has no data");
+    }
 
     /**
      * Returns this version as it would be after the switch of those of {@code committedIds} that are staged here. It copies
@@ -44,12 +50,16 @@ public record ReadView(
                 switches.add(change.toSwitch());
             }
         }
-        RangeVersion switched = switches.isEmpty() ? data.retain() : data.withSwitchedTags(switches);
+        RangeVersion switched = switches.isEmpty() ? data().retain() : data().withSwitchedTags(switches);
         return new ReadView(
                 descriptor, appliedIndex, leaderTerm, switched, metadata, versions, tagRegistry, streams, clockMillis);
     }
 
-    public ReadView withData(RangeVersion newData) {
+    public ReadView withoutData() {
+        return withData(null);
+    }
+
+    public ReadView withData(@Nullable RangeVersion newData) {
         return new ReadView(
                 descriptor,
                 appliedIndex,
@@ -64,6 +74,6 @@ public record ReadView(
 
     public ReadView withLeaderTerm(long term) {
         return new ReadView(
-                descriptor, appliedIndex, term, data, metadata, tagVersions, tagRegistry, streams, clockMillis);
+                descriptor, appliedIndex, term, leasedData, metadata, tagVersions, tagRegistry, streams, clockMillis);
     }
 }

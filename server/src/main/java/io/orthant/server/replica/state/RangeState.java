@@ -49,6 +49,9 @@ public final class RangeState {
             }
         }
 
+        /** The result of each write of a shared entry. */
+        record Shared(List<Result> results) implements Result {}
+
         record SplitOff(List<RangeState> rightHalves) implements Result {}
 
         /** Its receiver must release {@code version}. */
@@ -61,6 +64,9 @@ public final class RangeState {
 
     private static final RecordCodec COMMAND_CODEC = new RecordCodec(Command.TYPES);
     private static final Result DONE = new Result.Completed(Outcome.DONE, 0);
+
+    /** A payload starts with the index of its command's type. */
+    private static final byte UPDATE_ENTRY_TYPE = encodeCommand(new Command.ApplyWrites(List.of()))[0];
 
     private final ProducerTable producers;
     private final WriteSampler writeSampler = new WriteSampler();
@@ -101,7 +107,7 @@ public final class RangeState {
         return decoded instanceof Command.ApplyWriteV1 write ? write.toCommand() : (Command) decoded;
     }
 
-    /** Returns whether a command may take long or read files although it is small. */
+    /** Returns whether a command other than {@code ApplyWrites} may edit members or read files. */
     public static boolean isExpensive(@Nullable Command command) {
         if (!(command instanceof Command.ApplyWrite applyWrite)) {
             return command instanceof Command.Reconcile reconcile && reconcile.acceptsDataLoss();
@@ -110,15 +116,12 @@ public final class RangeState {
         if (operation instanceof Operation.ChangeTags(TagStep step)) {
             return !(step instanceof TagStep.RegistryStep);
         }
-        byte[] batch = operation.findBatch();
-        return batch == null
-                ? operation instanceof Operation.SaveTag
-                : UpdateBatch.wrap(batch).getPairCount() > RangeStore.MAX_NON_BLOCKING_PAIR_COUNT;
+        return operation.findBatch() != null || operation instanceof Operation.SaveTag;
     }
 
-    public static boolean isUpdate(@Nullable Command command) {
-        return command instanceof Command.ApplyWrite applyWrite
-                && applyWrite.write().operation().isUpdate();
+    /** Returns whether the command of {@code entry} is {@code ApplyWrites}, without decoding it. */
+    public static boolean isUpdateEntry(Entry entry) {
+        return entry.payload().length > 0 && entry.payload()[0] == UPDATE_ENTRY_TYPE;
     }
 
     public RangeStore getStore() {
@@ -164,6 +167,11 @@ public final class RangeState {
         return switch (command) {
             case null -> DONE;
             case Command.ApplyWrite applyWrite -> applyWrite(applyWrite);
+            case Command.ApplyWrites(List<Command.ApplyWrite> writes) -> {
+                List<Result> results = new ArrayList<>(writes.size());
+                writes.forEach(write -> results.add(applyWrite(write)));
+                yield new Result.Shared(results);
+            }
             case Command.Split(long atId) -> new Result.SplitOff(List.of(split(atId)));
             case Command.Reconcile reconcile -> reconcile(reconcile);
             case Command.AdvanceClock(long elapsedMillis) -> {
@@ -182,7 +190,9 @@ public final class RangeState {
 
     private void recordConversionClock(Entry entry) {
         Object decoded = COMMAND_CODEC.decode(ByteBuffer.wrap(entry.payload()));
-        if (decoded instanceof Command.ApplyWrite || decoded instanceof Command.AdvanceClock) {
+        if (decoded instanceof Command.ApplyWrite
+                || decoded instanceof Command.ApplyWrites
+                || decoded instanceof Command.AdvanceClock) {
             // Separates the records of the two releases even if the leader has measured no time.
             advanceClock(1);
             metadata = ConversionClock.writeClock(metadata, producers.getClockMillis());

@@ -9,6 +9,7 @@ import io.orthant.bitmap.storage.RangeVersion;
 import io.orthant.server.coordinator.read.export.PinnedRange;
 import io.orthant.server.coordinator.read.fanout.FanOut;
 import io.orthant.server.coordinator.write.protocol.WriteOptions;
+import io.orthant.server.simulated.ReplicaData;
 import io.orthant.server.simulated.Simulation;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -42,7 +43,7 @@ class PinHeapTest {
         for (int index = 0; index < PIN_COUNT; index++) {
             cluster.addUsers(addsTags ? "new" + index : "t0", index);
             pins.addAll(simulation.awaitResult(node.queries().pinRanges(EVERYWHERE)));
-            node.replicas().findReplica(0).getView().data().hasTagWithPrefix("t");
+            ReplicaData.getData(node.replicas().findReplica(0)).hasTagWithPrefix("t");
         }
         List<Integer> indexes = new ArrayList<>();
         for (int index = 0; index < PIN_COUNT; index++) {

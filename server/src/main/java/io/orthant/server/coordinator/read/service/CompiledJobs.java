@@ -65,16 +65,11 @@ final class CompiledJobs {
 
     /** Returns what the pin of the only job must keep, for the caller to release, or null if the range cannot be read. */
     @Nullable
-    ReadView createPinnedView(ViewSource source) {
+    ReadView createPinnedView(ReadView leasedView) {
         CompiledJob compiled = jobs.getFirst();
-        try (ViewLease lease = source.leaseView()) {
-            if (lease == null) {
-                return null;
-            }
-            try (ViewLease staged =
-                    ViewLease.of(lease.getView().withCommitted(compiled.job().committedIds()))) {
-                return staged.getView().withData(staged.getView().data().retainTags(compiled.getReadTags()));
-            }
+        try (ViewLease staged =
+                ViewLease.of(leasedView.withCommitted(compiled.job().committedIds()))) {
+            return staged.getView().withData(staged.getView().data().retainTags(compiled.getReadTags()));
         } catch (UnreadableTagException e) {
             return null;
         }

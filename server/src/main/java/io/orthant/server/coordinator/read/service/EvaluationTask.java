@@ -33,6 +33,11 @@ abstract class EvaluationTask implements Scheduler.Task {
         this.memory = memory;
     }
 
+    /** Returns whether {@link #startTask} can run. If not, {@link #findAwaitedFuture} must tell when to ask again. */
+    boolean prepareStart() {
+        return true;
+    }
+
     /** Takes what all attempts share, and adds no step. It is called once, on a worker, also if the task is abandoned. */
     abstract void startTask();
 
@@ -89,6 +94,9 @@ abstract class EvaluationTask implements Scheduler.Task {
         boolean isComplete = false;
         try {
             if (!isStarted) {
+                if (!prepareStart()) {
+                    return false;
+                }
                 isStarted = true;
                 startTask();
                 keptCleanupCount = cleanupActions.size();

@@ -14,6 +14,7 @@ import io.orthant.server.replica.range.LocalReplica;
 import io.orthant.server.replica.range.LocalReplicas;
 import io.orthant.server.replica.range.RangeDescriptor;
 import io.orthant.server.replica.range.ReadView;
+import io.orthant.server.replica.range.ViewLease;
 import io.orthant.server.runtime.Account;
 import io.orthant.server.runtime.Environment;
 import io.orthant.server.runtime.Scheduler;
@@ -23,7 +24,9 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Answers frames: attests on the event loop and evaluates on workers. Only the event loop may call it. */
@@ -136,8 +139,9 @@ public final class FrameService {
             return;
         }
         Job job = frame.jobs().getFirst();
-        ViewSource freshSource =
-                job.committedIds().isEmpty() ? ViewSource.ofNewest(replica, view) : ViewSource.ofExact(view);
+        ViewSource freshSource = job.committedIds().isEmpty()
+                ? ViewSource.ofNewest(replica, view)
+                : ViewSource.ofEarliest(replica, view);
         VersionLimit limit = job.limit();
         ViewSource source = limit == null || frame.jobs().size() > 1
                 ? freshSource
@@ -146,11 +150,33 @@ public final class FrameService {
             startEvaluation(frame, slot, replica, view, source);
             return;
         }
-        slot.work().getAccount().execute(() -> {
-            ReadView pinned = slot.work().retainJobs().createPinnedView(source);
-            slot.work().releaseJobs();
+        Consumer<@Nullable ViewLease> createPin = lease -> {
+            ReadView pinned = lease == null ? null : createPinnedView(slot.work(), lease);
             environment.loop().execute(() -> pinView(frame, slot, replica, pinned));
+        };
+        Account account = slot.work().getAccount();
+        account.execute(() -> {
+            CompletableFuture<@Nullable ViewLease> lease = source.leaseView();
+            if (lease.isDone()) {
+                createPin.accept(lease.join());
+            } else {
+                var _ = lease.thenAccept(granted -> {
+                    // The account may have to wait for its next turn.
+                    if (granted != null) {
+                        granted.releaseLock();
+                    }
+                    account.execute(() -> createPin.accept(granted));
+                });
+            }
         });
+    }
+
+    private static @Nullable ReadView createPinnedView(FrameWork work, ViewLease lease) {
+        try (lease) {
+            return work.retainJobs().createPinnedView(lease.getView());
+        } finally {
+            work.releaseJobs();
+        }
     }
 
     private void pinView(Request.Frame frame, FrameWork.Slot slot, LocalReplica replica, @Nullable ReadView view) {

@@ -5,7 +5,9 @@ import io.orthant.bitmap.storage.HeapFootprint;
 import io.orthant.bitmap.storage.RangeVersion;
 import io.orthant.server.coordinator.read.protocol.Message;
 import io.orthant.server.coordinator.read.protocol.PinnedVersion;
+import io.orthant.server.replica.range.LocalReplica;
 import io.orthant.server.replica.range.LocalReplicas;
+import io.orthant.server.replica.range.ViewLease;
 import io.orthant.server.replica.streams.StreamTable;
 import io.orthant.server.runtime.Environment;
 import io.orthant.server.runtime.EventLoop;
@@ -158,15 +160,20 @@ public final class PinTable {
         }
     }
 
-    /** Keeps the pin that was used last, and the next ones that fit. What they share with the current versions is free. */
+    /** Keeps the pin that was used last, and the next ones that fit. What they share with the current versions is free, unless those are being edited. */
     private void enforceHeapLimit() {
         unmeasuredBytes = 0;
         if (pinsById.size() <= 1) {
             return;
         }
         HeapFootprint footprint = new HeapFootprint();
-        replicas.getReplicas()
-                .forEach(replica -> footprint.addVersion(replica.getView().data()));
+        for (LocalReplica replica : replicas.getReplicas()) {
+            try (ViewLease lease = replica.tryLeaseView()) {
+                if (lease != null) {
+                    footprint.addVersion(lease.getView().data());
+                }
+            }
+        }
         long byteCount = 0;
         int keptCount = 0;
         for (Pin pin : pinsById.reversed().values()) {

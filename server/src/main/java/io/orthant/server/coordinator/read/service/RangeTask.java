@@ -14,11 +14,13 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Evaluates one version of one range for one or more frames. Frames that arrive while the task waits for a worker join
+ * Evaluates one version of one range for one or more frames. Frames that arrive while the task waits for a worker or for updates join
  * it, so that under load the counts of many frames share one pass over the range.
  */
 final class RangeTask extends EvaluationTask {
@@ -33,13 +35,14 @@ final class RangeTask extends EvaluationTask {
     private final IdInterval interval;
     private final List<FrameWork.Slot> slots = new ArrayList<>(2);
     private final Map<FrameWork.Slot, Evaluation> evaluations = new HashMap<>();
+    private @Nullable CompletableFuture<@Nullable ViewLease> requestedLease;
     private @Nullable ViewLease lease;
     private long sliceStartNanos;
     private long earlierSliceNanos;
     private int jobCount;
     private ViewSource source;
 
-    /** The freshness that the frames require; its data is not retained. Null once a worker has taken the task. */
+    /** The freshness that the frames require; its data is not retained. Null once the task has its lease. */
     private @Nullable ReadView view;
 
     RangeTask(
@@ -91,8 +94,32 @@ final class RangeTask extends EvaluationTask {
     }
 
     @Override
+    synchronized boolean prepareStart() {
+        while (true) {
+            if (requestedLease == null) {
+                requestedLease = source.leaseView();
+            }
+            if (!requestedLease.isDone()) {
+                return false;
+            }
+            lease = requestedLease.join();
+            requestedLease = null;
+            if (lease == null || slots.size() == 1 || isFresh(lease.getView())) {
+                view = null;
+                return true;
+            }
+            // A frame that needs a later version has joined since the grant.
+            lease.close();
+        }
+    }
+
+    @Override
+    public @Nullable CompletableFuture<?> findAwaitedFuture() {
+        return requestedLease;
+    }
+
+    @Override
     void startTask() {
-        lease = takeSource().leaseView();
         if (lease != null) {
             addCleanup(lease::close);
         }
@@ -164,8 +191,8 @@ final class RangeTask extends EvaluationTask {
         return Math.min(Evaluator.MAX_SHARED_PLANS, MAX_ESTIMATED_NANOS / load.getNanosPerPlan());
     }
 
-    private synchronized ViewSource takeSource() {
-        view = null;
-        return source;
+    private boolean isFresh(ReadView leasedView) {
+        return leasedView.appliedIndex() >= Objects.requireNonNull(view).appliedIndex()
+                && leasedView.leaderTerm() == view.leaderTerm();
     }
 }

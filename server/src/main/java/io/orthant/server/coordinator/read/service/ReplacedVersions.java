@@ -116,15 +116,14 @@ public final class ReplacedVersions {
 
     /** Returns a source of the version within {@code limit} if one is kept, and otherwise of the version of {@code source}. */
     ViewSource limitSource(ViewSource source, LocalReplica replica, VersionLimit limit) {
-        return () -> {
-            ViewLease lease = source.leaseView();
+        return () -> source.leaseView().<@Nullable ViewLease>thenApply(lease -> {
             ReadView limited = lease == null ? null : retainView(replica, limit, lease.getView());
             if (lease == null || limited == null) {
                 return lease;
             }
             lease.close();
             return ViewLease.of(limited);
-        };
+        });
     }
 
     /** The result has the index and the descriptor of {@code current}, which the quorum confirms. */
