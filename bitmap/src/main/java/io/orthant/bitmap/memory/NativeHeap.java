@@ -36,6 +36,11 @@ public final class NativeHeap implements AutoCloseable {
         return Memory.getInt(block + LENGTH_OFFSET);
     }
 
+    /** Returns the address of the block's header, for a prefetch. */
+    public static long getHeader(long block) {
+        return block + REFERENCE_COUNT_OFFSET;
+    }
+
     public static void setLength(long block, int length) {
         Native.putInt(block + LENGTH_OFFSET, length);
     }

@@ -9,6 +9,7 @@ import io.orthant.bitmap.storage.TagKey;
 import java.io.IOException;
 import java.nio.channels.WritableByteChannel;
 import java.util.ArrayDeque;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Queue;
 import java.util.function.UnaryOperator;
@@ -54,9 +55,13 @@ public final class CheckpointWriter {
 
     private void writeBase(SegmentWriter writer, RowDictionary newDictionary, UnaryOperator<RowSet> mapRows)
             throws IOException {
-        for (TagKey key : checkpoint.listKeys()) {
-            writer.writeRecord(
-                    key, TagRecord.ofRows(mapRows.apply(checkpoint.readRows(key)), checkpoint.getAddSeconds(key)));
+        for (Iterator<TagKey> keys = checkpoint.streamKeys().iterator(); keys.hasNext(); ) {
+            TagKey key = keys.next();
+            RowSet rows = mapRows.apply(checkpoint.readRows(key)).cacheSinglePart();
+            // Only after a renumbering does the store take its tags from the file.
+            if (!checkpoint.isRenumbering() || checkpoint.getVersion().ownsTag(key) || rows.countRows(0) > 0) {
+                writer.writeRecord(key, TagRecord.ofRows(rows, checkpoint.getAddSeconds(key)));
+            }
         }
         writer.finishFile(newDictionary, 0, purgeState);
     }

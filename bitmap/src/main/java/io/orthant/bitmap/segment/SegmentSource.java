@@ -7,6 +7,7 @@ import io.orthant.bitmap.rows.RowSet;
 import io.orthant.bitmap.storage.EditSequence;
 import io.orthant.bitmap.storage.HeapFootprint;
 import io.orthant.bitmap.storage.RangeStore;
+import io.orthant.bitmap.storage.StoreBuilder;
 import io.orthant.bitmap.storage.StoredTag;
 import io.orthant.bitmap.storage.TagKey;
 import io.orthant.bitmap.storage.TagSource;
@@ -40,20 +41,19 @@ public final class SegmentSource implements TagSource {
 
     /** Reads and verifies all files. Tags become resident while {@code heap} has room. The store retains the files. */
     public RangeStore loadStore(NativeHeap heap, IdInterval interval) throws IOException {
-        RangeStore.Loader loader = new RangeStore.Loader(heap, interval, loadDictionary(heap, interval), this);
+        StoreBuilder loader = new StoreBuilder(heap, interval, loadDictionary(heap, interval), this);
         try {
             RecordMerger.mergeRecords(files, (key, tagRecord) -> {
                 if (tagRecord.kind() == TagRecord.Kind.DROPPED) {
                     return;
                 }
                 if (heap.hasRoom() || key.isAlwaysResident()) {
-                    loader.addTag(key, tagRecord.content());
+                    loader.addTag(key, tagRecord.content(), tagRecord.addSeconds());
                 } else {
-                    loader.addColdTag(key);
+                    loader.addColdTag(key, tagRecord.addSeconds());
                 }
-                loader.setAddSeconds(key, tagRecord.addSeconds());
             });
-        } catch (IOException e) {
+        } catch (IOException | RuntimeException e) {
             loader.abort();
             throw e;
         }

@@ -108,7 +108,7 @@ final class BlockCodec {
                     rows.addChunk(tile, words);
                 }
             }
-            case LIST -> readList(handle, fromTile, toTile, rows);
+            case LIST, Blocks.GAPPED_LIST -> readList(handle, fromTile, toTile, rows);
             case RUNS -> readRuns(handle, fromTile, toTile, rows);
             default -> {
                 for (int index = findElement(handle, fromTile), end = findElement(handle, toTile);
@@ -183,7 +183,7 @@ final class BlockCodec {
         byte[] payload = new byte[0];
         for (int tile = fromTile; tile < toTile; tile++) {
             int start = Blocks.getInt(handle, tile);
-            int count = Blocks.getInt(handle, tile + 1) - start;
+            int count = Blocks.getListEnd(handle, tile) - start;
             if (count > IdSet.MAX_ARRAY_CARDINALITY) {
                 char[] values = new char[count];
                 Memory.read(Blocks.getElementAddress(handle, start), values, 0, count);

@@ -13,14 +13,20 @@ final class Blocks {
     /** The handle of a tag that does not exist. */
     static final int ABSENT = 0;
 
-    /** The handle of a tag that is only in the files and the edit log. */
+    /** The encoding of a tag that is only in the files and the {@link ColdEditLog}, and its handle if it has no unsaved edit. */
     static final int COLD = 1;
 
-    static final int EMPTY = 2;
+    /** The encoding of rows in the tag's page; see {@link Slots}. */
+    static final int INLINE = 2;
+
+    /** The handle of an inline tag without rows. */
+    static final int EMPTY = INLINE;
+
     static final int BITSET = 3;
     static final int LIST = 4;
     static final int ROWS = 5;
     static final int RUNS = 6;
+    static final int GAPPED_LIST = 7;
 
     static final int TILE_BITS = IdInterval.CHUNK_BITS;
     static final int TILE_ROWS = 1 << TILE_BITS;
@@ -31,12 +37,29 @@ final class Blocks {
     static final int ALIGNMENT_BYTES = CACHE_LINE_BYTES - 16;
 
     private static final int ADDRESS_BITS = 48;
-    private static final int ENCODING_MASK = 7;
+    private static final int ENCODING_BITS = 4;
+    private static final int ENCODING_MASK = (1 << ENCODING_BITS) - 1;
 
     private Blocks() {}
 
     static long createHandle(long block, int encoding, int tileCount) {
         return (long) tileCount << ADDRESS_BITS | block | encoding;
+    }
+
+    static long createColdHandle(long position) {
+        return position << ENCODING_BITS | COLD;
+    }
+
+    static long getColdPosition(long coldHandle) {
+        return coldHandle >>> ENCODING_BITS;
+    }
+
+    static boolean isCold(long handle) {
+        return getEncoding(handle) == COLD;
+    }
+
+    static boolean isList(long handle) {
+        return getEncoding(handle) == LIST || getEncoding(handle) == GAPPED_LIST;
     }
 
     /** Allocates a block of undefined content with {@code count} elements, and capacity for {@code spareCount} more. */
@@ -69,11 +92,16 @@ final class Blocks {
 
     /** Returns 0 if the handle has no block. */
     static long getBlock(long handle) {
+        return getEncoding(handle) <= INLINE ? 0 : toAddress(handle);
+    }
+
+    private static long toAddress(long handle) {
         return handle & ((1L << ADDRESS_BITS) - 1 - ENCODING_MASK);
     }
 
+    /** The handle must have a block. */
     static long getAddress(long handle) {
-        return getEncoding(handle) == BITSET ? alignToCacheLine(getBlock(handle)) : getBlock(handle);
+        return getEncoding(handle) == BITSET ? alignToCacheLine(toAddress(handle)) : toAddress(handle);
     }
 
     static long alignToCacheLine(long address) {
@@ -85,6 +113,7 @@ final class Blocks {
         return getBlock(handle) == 0 ? 0 : NativeHeap.getLength(getBlock(handle));
     }
 
+    /** Returns the bytes of the block without gaps and spare capacity. */
     static long getByteCount(long handle) {
         return computeBytes(getEncoding(handle), getTileCount(handle), getCount(handle));
     }
@@ -93,6 +122,7 @@ final class Blocks {
         return switch (encoding) {
             case BITSET -> count * TILE_BYTES;
             case LIST -> (tileCount + 1L) * Integer.BYTES + (long) count * Character.BYTES;
+            case GAPPED_LIST -> GappedLists.computeHeaderBytes(tileCount) + (long) count * Character.BYTES;
             case ROWS -> (long) count * Integer.BYTES;
             default -> (long) count * Long.BYTES;
         };
@@ -104,31 +134,46 @@ final class Blocks {
 
     /** Returns a 32-bit unit: a list's first value index of a tile, a row, or a bound of a run. */
     static int getInt(long handle, int index) {
-        return Memory.getInt(getBlock(handle) + (long) index * Integer.BYTES);
+        return Memory.getInt(toAddress(handle) + (long) index * Integer.BYTES);
     }
 
     static void putInt(long handle, int index, int value) {
-        Native.putInt(getBlock(handle) + (long) index * Integer.BYTES, value);
+        Native.putInt(toAddress(handle) + (long) index * Integer.BYTES, value);
+    }
+
+    /** Returns the address of a list's 32-bit indexes after the last value of each tile. */
+    static long getEndsAddress(long handle) {
+        return toAddress(handle) + (getEncoding(handle) == LIST ? 1L : getTileCount(handle)) * Integer.BYTES;
+    }
+
+    static int getListEnd(long handle, int tile) {
+        return Memory.getInt(getEndsAddress(handle), tile);
+    }
+
+    /** Returns the index that {@code row} would have among the values {@code [start, end)} of its tile if they were evenly spread. */
+    static int estimateIndex(int start, int end, int row) {
+        return start + (int) ((long) (end - start) * (char) row >>> TILE_BITS);
     }
 
     /** Returns the index of the value, row or run that holds {@code row}, or the complement of its insertion point. */
     static int findRow(long handle, int row) {
-        int encoding = getEncoding(handle);
-        if (encoding == LIST) {
-            return findValue(handle, row);
-        }
-        int stride = encoding == RUNS ? 2 : 1;
-        int count = getCount(handle);
+        return isList(handle)
+                ? findValue(handle, row)
+                : searchRows(toAddress(handle), getCount(handle), getEncoding(handle) == RUNS ? 2 : 1, row);
+    }
+
+    /** Like {@link #findRow}, for {@code count} elements of {@code stride} 32-bit rows each. */
+    static int searchRows(long address, int count, int stride, int row) {
         int low = 0;
         for (int high = count; low < high; ) {
             int middle = (low + high) >>> 1;
-            if (getInt(handle, middle * stride + stride - 1) < row) {
+            if (Memory.getInt(address, middle * stride + stride - 1) < row) {
                 low = middle + 1;
             } else {
                 high = middle;
             }
         }
-        return low < count && getInt(handle, low * stride) <= row ? low : ~low;
+        return low < count && Memory.getInt(address, low * stride) <= row ? low : ~low;
     }
 
     static boolean containsRow(long handle, int row) {
@@ -160,7 +205,7 @@ final class Blocks {
         }
         long values = getElementAddress(handle, 0);
         int base = getInt(handle, tile);
-        int length = getInt(handle, tile + 1) - base;
+        int length = getListEnd(handle, tile) - base;
         if (length == 0) {
             return ~base;
         }

@@ -3,20 +3,22 @@ package io.orthant.bitmap.storage;
 import io.orthant.bitmap.ids.IdSet;
 import io.orthant.bitmap.ids.IdSets;
 import io.orthant.bitmap.rows.RowSet;
-import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** One version of a range on its way into a file. Any thread may read it until the store finishes or aborts it. */
+/** One version of a range on its way into a file. One thread at a time may read it until the store finishes or aborts it. */
 public final class Checkpoint {
     /** The store's later changes, if this checkpoint renumbers the rows. */
     final Queue<Consumer<RangeContent>> changesToReplay = new ConcurrentLinkedQueue<>();
 
     private final RangeVersion version;
     private final boolean isRenumbering;
+    private @Nullable UnsavedEdits unsavedEdits;
 
     Checkpoint(RangeVersion version, boolean isRenumbering) {
         this.version = version;
@@ -32,31 +34,31 @@ public final class Checkpoint {
     }
 
     /** Returns all tags in ascending order, with the staged copies and the known users. */
-    public List<TagKey> listKeys() {
-        RangeContent content = version.getContent();
-        return Arrays.stream(content.keys.toArray()).filter(content::hasTag).toList();
+    public Stream<TagKey> streamKeys() {
+        return version.toKeys(version.getTagDictionary().streamAllIds().filter(version::hasTag));
     }
 
     /** Returns the tags that were changed or dropped since the last finished checkpoint, in ascending order. */
     public List<TagKey> listChangedKeys() {
-        RangeContent content = version.getContent();
-        return Arrays.stream(content.keys.toArray())
-                .filter(content::hasUnsavedChanges)
-                .toList();
+        UnsavedEdits unsaved = new UnsavedEdits(version.getContent().log, _ -> true);
+        unsavedEdits = unsaved;
+        Stream<TagKey> changed = version.toKeys(version.getTagDictionary()
+                .streamAllIds()
+                .filter(tagId -> unsaved.isChanged(tagId) && version.hasTag(tagId)));
+        Stream<TagKey> dropped =
+                unsaved.droppedNames.stream().map(TagKey::of).distinct().filter(key -> !version.hasTag(key));
+        return Stream.concat(changed, dropped).sorted().toList();
     }
 
-    /** Returns a listed tag's edits since the last finished checkpoint, or null if the tag must be written whole. */
+    /** Returns the edits of a tag of {@link #listChangedKeys}, or null if the tag must be written whole. */
     public @Nullable EditSequence readEdits(TagKey key) {
-        RangeContent content = version.getContent();
-        long entry = content.directory.findEntry(key);
-        return content.log.isSaved(Entries.getRewritePosition(entry))
-                ? EditSequence.of(content.log.readEdits(Entries.getEditPosition(entry)))
-                : null;
+        int[] edits = Objects.requireNonNull(unsavedEdits).findEdits(version.findId(key));
+        return edits == null ? null : EditSequence.of(edits);
     }
 
     /** Returns the rows that a renumbering must keep: the members of the internal tags, unless hidden. */
     public RowSet readUsedRows() {
-        List<TagKey> keys = listKeys().stream().filter(TagKey::isInternal).toList();
+        List<TagKey> keys = streamKeys().filter(TagKey::isInternal).toList();
         return new RowSet(
                 Math.ceilDiv(version.getTileCount(), RowSet.PART_TILES),
                 index -> keys.stream().map(key -> readRows(key).readPart(index)).reduce(IdSet.EMPTY, IdSets::unite));
@@ -64,11 +66,11 @@ public final class Checkpoint {
 
     /** Returns the range's clock at the last add or replace of a listed tag. */
     public int getAddSeconds(TagKey key) {
-        return Entries.getAddSeconds(version.getContent().directory.findEntry(key));
+        return Slots.getAddSeconds(version.getContent().directory.findSlot(version.findId(key)));
     }
 
     /** Returns a tag's rows, including hidden ones. A cold tag stays cold. */
     public RowSet readRows(TagKey key) {
-        return version.getContent().readRows(key);
+        return version.readRows(key);
     }
 }

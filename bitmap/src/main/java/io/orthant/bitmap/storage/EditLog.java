@@ -2,101 +2,120 @@ package io.orthant.bitmap.storage;
 
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The edits of a range since its last checkpoint, chained by tag. The next checkpoint writes them, and loading a cold tag
- * replays them; counts never read them. Positions start at 1 and only grow.
+ * The changes of a range since its last finished checkpoint. Each has the number of the checkpoint that will save it. A running
+ * checkpoint saves the <em>frozen</em> ones; if it is aborted, they stay frozen for the next one. Immutable, so forks share it.
  */
 final class EditLog {
-    private static final int PAGE_BITS = 9;
-    private static final int PAGE_SIZE = 1 << PAGE_BITS;
+    static final EditLog EMPTY = new EditLog(List.of(), null, 0, 0, 0, true);
 
-    /** A record has the distance to its tag's previous one, or 0, in the high half, and the edit in the low half. */
-    private final List<long[]> pages = new ArrayList<>();
+    /** A list of batches, from the newest to the oldest. */
+    private static final class Node {
+        final EditBatch batch;
+        final @Nullable Node previous;
 
-    private long firstPageNumber;
-    private long lastPosition;
-    private long savedPosition;
+        /** Identifies the list, whose nodes only its forks share. */
+        final EditBatch firstBatch;
 
-    EditLog fork() {
-        EditLog copy = new EditLog();
-        copy.pages.addAll(pages);
-        if (!pages.isEmpty()) {
-            copy.pages.set(pages.size() - 1, pages.getLast().clone());
+        final long byteCount;
+
+        Node(EditBatch batch, @Nullable Node previous) {
+            this.batch = batch;
+            this.previous = previous;
+            firstBatch = previous == null ? batch : previous.firstBatch;
+            byteCount = batch.getByteCount() + (previous == null ? 0 : previous.byteCount);
         }
-        copy.firstPageNumber = firstPageNumber;
-        copy.lastPosition = lastPosition;
-        copy.savedPosition = savedPosition;
-        return copy;
     }
 
-    /** Returns a log that holds no page, and continues at a later position. No earlier unsaved edit may be read from it. */
-    EditLog forkWithoutEdits() {
-        EditLog copy = new EditLog();
-        copy.firstPageNumber = (lastPosition >>> PAGE_BITS) + 1;
-        copy.lastPosition = (copy.firstPageNumber << PAGE_BITS) - 1;
-        copy.savedPosition = savedPosition;
-        return copy;
+    private final List<Node> frozenLists;
+    private final @Nullable Node recentList;
+    private final int savedNumber;
+    private final int frozenNumber;
+    private final long frozenBytes;
+    private final boolean isComplete;
+
+    private EditLog(
+            List<Node> frozenLists,
+            @Nullable Node recentList,
+            int savedNumber,
+            int frozenNumber,
+            long frozenBytes,
+            boolean isComplete) {
+        this.frozenLists = frozenLists;
+        this.recentList = recentList;
+        this.savedNumber = savedNumber;
+        this.frozenNumber = frozenNumber;
+        this.frozenBytes = frozenBytes;
+        this.isComplete = isComplete;
     }
 
-    /** Returns the bytes that are new to {@code footprint}. Forks with the same first page share all pages but their last. */
-    long addPagesTo(HeapFootprint footprint) {
-        long pageBytes = (long) PAGE_SIZE * Long.BYTES;
-        return pages.isEmpty()
-                ? 0
-                : footprint.addPart(this, pageBytes + (long) pages.size() * Integer.BYTES)
-                        + footprint.addPart(pages.getFirst(), pageBytes * (pages.size() - 1));
+    EditLog withBatch(EditBatch batch) {
+        return new EditLog(
+                frozenLists, new Node(batch, recentList), savedNumber, frozenNumber, frozenBytes, isComplete);
     }
 
-    long getLastPosition() {
-        return lastPosition;
+    /** Returns the log after a checkpoint has begun. */
+    EditLog freeze() {
+        return new EditLog(listLists(), null, savedNumber, frozenNumber + 1, getByteCount(), isComplete);
     }
 
-    boolean isSaved(long position) {
-        return position <= savedPosition;
+    /** Returns the log after the running checkpoint has finished. */
+    EditLog discardFrozen() {
+        return new EditLog(List.of(), recentList, frozenNumber, frozenNumber, 0, isComplete);
     }
 
-    long getUnsavedBytes() {
-        return (lastPosition - savedPosition) * Long.BYTES;
+    /** Returns a log that holds no batch, and is no longer {@linkplain #isComplete complete}. */
+    EditLog discardBatches() {
+        return new EditLog(List.of(), null, savedNumber, frozenNumber, 0, false);
     }
 
-    /** Appends an edit of the tag whose last one is at {@code previousPosition}, and returns its position. */
-    long appendEdit(long previousPosition, int edit) {
-        long position = ++lastPosition;
-        if ((position >>> PAGE_BITS) - firstPageNumber == pages.size()) {
-            pages.add(new long[PAGE_SIZE]);
+    boolean isComplete() {
+        return isComplete;
+    }
+
+    /** Returns the number of the checkpoint that will save the next change. */
+    int getCheckpointNumber() {
+        return frozenNumber + 1;
+    }
+
+    boolean isSaved(int checkpointNumber) {
+        return checkpointNumber <= savedNumber;
+    }
+
+    /** Like {@link #isSaved} for the low 16 bits of a number. It returns false for a few that were saved long ago. */
+    boolean isCertainlySaved(int truncatedNumber) {
+        return (char) (truncatedNumber - savedNumber - 1) > frozenNumber - savedNumber;
+    }
+
+    long getByteCount() {
+        return frozenBytes + (recentList == null ? 0 : recentList.byteCount);
+    }
+
+    /** Returns the bytes that are new to {@code footprint}. */
+    long addBatchesTo(HeapFootprint footprint) {
+        return listLists().stream()
+                .mapToLong(list -> footprint.addPart(list.firstBatch, list.byteCount))
+                .sum();
+    }
+
+    /** Returns the batches from the oldest to the newest. */
+    List<EditBatch> listBatches() {
+        List<EditBatch> batches = new ArrayList<>();
+        for (Node list : listLists().reversed()) {
+            for (Node node = list; node != null; node = node.previous) {
+                batches.add(node.batch);
+            }
         }
-        long distance = isSaved(previousPosition) ? 0 : position - previousPosition;
-        pages.getLast()[(int) position & (PAGE_SIZE - 1)] = distance << Integer.SIZE | Integer.toUnsignedLong(edit);
-        return position;
+        return batches.reversed();
     }
 
-    /** Returns, oldest first, the unsaved edits of the chain that ends at {@code endPosition}. */
-    int[] readEdits(long endPosition) {
-        int count = 0;
-        for (long position = endPosition; !isSaved(position); position = getPreviousPosition(position)) {
-            count++;
+    private List<Node> listLists() {
+        List<Node> lists = new ArrayList<>(frozenLists);
+        if (recentList != null) {
+            lists.add(recentList);
         }
-        int[] edits = new int[count];
-        for (long position = endPosition; count > 0; position = getPreviousPosition(position)) {
-            edits[--count] = (int) getRecord(position);
-        }
-        return edits;
-    }
-
-    /** Discards the edits through {@code position}. */
-    void markSaved(long position) {
-        savedPosition = position;
-        pages.subList(0, (int) ((position >>> PAGE_BITS) - firstPageNumber)).clear();
-        firstPageNumber = position >>> PAGE_BITS;
-    }
-
-    private long getPreviousPosition(long position) {
-        long distance = getRecord(position) >>> Integer.SIZE;
-        return distance == 0 ? 0 : position - distance;
-    }
-
-    private long getRecord(long position) {
-        return pages.get((int) ((position >>> PAGE_BITS) - firstPageNumber))[(int) position & (PAGE_SIZE - 1)];
+        return lists;
     }
 }

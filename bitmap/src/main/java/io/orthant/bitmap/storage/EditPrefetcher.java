@@ -1,62 +1,90 @@
 package io.orthant.bitmap.storage;
 
-import io.orthant.bitmap.ids.IdSet;
-import io.orthant.bitmap.ids.UpdateBatch;
-import io.orthant.bitmap.kernel.Prefetcher;
+import io.orthant.bitmap.kernel.Memory;
+import io.orthant.bitmap.memory.NativeHeap;
+import io.orthant.bitmap.names.TagDictionary;
 
-/** Loads the memory that a group of small updates will edit, with overlapping cache misses. */
+/** Loads the memory that a group of edits will touch. That is a chain of cache misses for each edit, and those of one stage overlap. */
 final class EditPrefetcher {
-    /** The first row of each update, complemented unless it is added. */
-    private final int[] edits;
+    private static final int GROUP_SIZE = 32;
 
-    private final Prefetcher prefetcher;
-    private int updateCount;
+    private final long[] slots = new long[GROUP_SIZE];
+    private final long[] addresses = new long[2 * GROUP_SIZE];
 
     @SuppressWarnings("unused") // Keeps the JIT from removing the loads.
     private int sink;
 
-    EditPrefetcher(int capacity) {
-        edits = new int[capacity];
-        prefetcher = new Prefetcher(capacity);
-    }
-
-    void addUpdate(UpdateBatch.Cursor update) {
-        IdSet.Cursor rows = update.getIds();
-        int row = rows.next() && rows.isArray() ? (int) rows.getBaseId() + rows.getValue(0) : 0;
-        edits[updateCount++] = update.getKind() == UpdateBatch.Kind.ADD ? row : ~row;
-    }
-
-    /** {@code keys} starts with the tags of the added updates, which it then forgets. */
-    void loadUpdates(TagDirectory directory, TagKey[] keys) {
-        sink += directory.prefetchEntries(keys, updateCount);
-        for (int index = 0; index < updateCount; index++) {
-            long entry = directory.findEntry(keys[index]);
-            if (entry != 0) {
-                requestBlock(entry, edits[index]);
+    /** Loads a group of edits from {@code fromIndex} on, and returns the index after it. */
+    int loadEdits(TagDirectory directory, SortedEdits edits, int fromIndex, int toIndex) {
+        int count = Math.min(GROUP_SIZE, toIndex - fromIndex);
+        int addressCount = 0;
+        for (int index = 0; index < count; index++) {
+            int tagId = edits.tagIds()[fromIndex + index];
+            slots[index] = directory.findSlot(tagId);
+            if (slots[index] != 0) {
+                addresses[addressCount++] = slots[index];
+                addresses[addressCount++] =
+                        NativeHeap.getHeader(Pages.getPage(directory.findEntry(tagId >>> TagDictionary.PAGE_BITS)));
             }
         }
-        prefetcher.loadExtents();
-        updateCount = 0;
+        loadAddresses(addressCount);
+        addressCount = 0;
+        for (int index = 0; index < count; index++) {
+            if (slots[index] != 0) {
+                addressCount = requestStart(slots[index], edits.rows()[fromIndex + index], addressCount);
+            }
+        }
+        loadAddresses(addressCount);
+        addressCount = 0;
+        for (int index = 0; index < count; index++) {
+            if (slots[index] != 0) {
+                addressCount =
+                        requestValues(Memory.getLong(slots[index]), edits.rows()[fromIndex + index], addressCount);
+            }
+        }
+        loadAddresses(addressCount);
+        return fromIndex + count;
     }
 
-    private static boolean editsBlock(long entry, int edit) {
-        return switch (Blocks.getEncoding(Entries.getHandle(entry))) {
-            case Blocks.BITSET, Blocks.RUNS -> true;
-            case Blocks.LIST, Blocks.ROWS -> edit < 0 || Entries.getTailCount(entry) == Entries.TAIL_CAPACITY;
-            default -> false;
-        };
+    /** Requests the inline rows, or the block's header and what locates {@code row} in it. */
+    private int requestStart(long slot, int row, int addressCount) {
+        long handle = Memory.getLong(slot);
+        long block = Blocks.getBlock(handle);
+        boolean hasTile = row >>> Blocks.TILE_BITS < Blocks.getTileCount(handle);
+        if (block == 0) {
+            int inlineCount = Slots.getInlineCount(handle);
+            long rows = inlineCount == 0 ? slot : Slots.getInlineAddress(slot, handle);
+            addresses[addressCount] = rows + (long) (inlineCount / 2) * Integer.BYTES;
+            addresses[addressCount + 1] = rows + (long) inlineCount * Integer.BYTES;
+        } else {
+            addresses[addressCount] = NativeHeap.getHeader(block);
+            addresses[addressCount + 1] = switch (hasTile ? Blocks.getEncoding(handle) : Blocks.ABSENT) {
+                case Blocks.BITSET -> Blocks.getAddress(handle) + row / Byte.SIZE;
+                case Blocks.LIST, Blocks.GAPPED_LIST -> block + (long) (row >>> Blocks.TILE_BITS) * Integer.BYTES;
+                default -> block;
+            };
+        }
+        return addressCount + 2;
     }
 
-    /** Requests the block's header, and the edited word of a bitset. The values of lists gained too little (journal/flat-scans.md). */
-    private void requestBlock(long entry, int edit) {
-        if (!editsBlock(entry, edit)) {
-            return;
+    /** Requests where a list would have {@code row} if its values were evenly spread, and the end of that tile. */
+    private int requestValues(long handle, int row, int addressCount) {
+        int tile = row >>> Blocks.TILE_BITS;
+        if (!Blocks.isList(handle) || tile >= Blocks.getTileCount(handle)) {
+            return addressCount;
         }
-        long handle = Entries.getHandle(entry);
-        prefetcher.addExtent(Blocks.getBlock(handle) - Long.BYTES, Long.BYTES);
-        int row = Math.max(edit, ~edit);
-        if (Blocks.getEncoding(handle) == Blocks.BITSET && row >>> Blocks.TILE_BITS < Blocks.getTileCount(handle)) {
-            prefetcher.addExtent(Blocks.getAddress(handle) + row / Byte.SIZE, 1);
+        int start = Blocks.getInt(handle, tile);
+        int end = Blocks.getListEnd(handle, tile);
+        addresses[addressCount] = Blocks.getElementAddress(handle, Blocks.estimateIndex(start, end, row));
+        addresses[addressCount + 1] = Blocks.getElementAddress(handle, end);
+        return addressCount + 2;
+    }
+
+    private void loadAddresses(int addressCount) {
+        int sum = 0;
+        for (int index = 0; index < addressCount; index++) {
+            sum += Memory.getByte(addresses[index]);
         }
+        sink = sum;
     }
 }

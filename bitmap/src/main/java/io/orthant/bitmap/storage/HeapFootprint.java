@@ -14,13 +14,9 @@ public final class HeapFootprint {
     /** Returns the bytes that {@code version} holds beyond those of the versions that were added before. */
     public long addVersion(RangeVersion version) {
         RangeContent content = version.getContent();
-        long keyBytes = 0;
-        for (TagKey[] keys : content.keys.getLastSortedKeys()) {
-            keyBytes += addPart(keys, (long) keys.length * Integer.BYTES);
-        }
-        return addPart(content, VERSION_BYTES + content.directory.getPageTableBytes())
-                + keyBytes
-                + content.log.addPagesTo(this)
+        return addPart(content, VERSION_BYTES + content.directory.getRootBytes())
+                + content.log.addBatchesTo(this)
+                + content.coldLog.addPagesTo(this)
                 + addRowsAndFiles(version);
     }
 

@@ -3,6 +3,7 @@ package io.orthant.bitmap.storage;
 import io.orthant.bitmap.ids.IdSet;
 import io.orthant.bitmap.ids.IdSets;
 import io.orthant.bitmap.ids.UpdateBatch;
+import io.orthant.bitmap.names.TagDictionary;
 
 /** Divides the additions of a batch, whose IDs must lie inside the range, by whether the range knows their users. Reads no file. */
 public final class KnownUsers {
@@ -39,7 +40,7 @@ public final class KnownUsers {
     private static IdSet selectKnownUsers(RangeVersion version, IdSet userIds) {
         RangeContent content = version.getContent();
         IdSet rows = content.selectMembers(
-                TagKey.KNOWN_USERS, content.dictionary.findRows(userIds).openCursor());
+                TagDictionary.KNOWN_USERS, content.dictionary.findRows(userIds).openCursor());
         return rows.getCardinality() == userIds.getCardinality() ? userIds : content.dictionary.toIds(rows);
     }
 }

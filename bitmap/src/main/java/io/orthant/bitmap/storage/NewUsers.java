@@ -2,6 +2,7 @@ package io.orthant.bitmap.storage;
 
 import io.orthant.bitmap.ids.IdSet;
 import io.orthant.bitmap.ids.IdSets;
+import io.orthant.bitmap.names.TagDictionary;
 import io.orthant.bitmap.rows.RowSet;
 import io.orthant.bitmap.rows.TileBitsets;
 import java.util.stream.LongStream;
@@ -26,13 +27,13 @@ final class NewUsers {
     }
 
     void collectRows(IdSet.Cursor rows) {
-        long knownUsers = content.directory.getHandle(TagKey.KNOWN_USERS);
+        long knownUsers = content.directory.findSlot(TagDictionary.KNOWN_USERS);
         while (rows.next()) {
             int tile = (int) rows.getChunkIndex();
             long[] words = candidates.findWords(tile);
             if (words == null && rows.getCardinality() <= MAX_LOOKUP_COUNT) {
                 lookUpRows(knownUsers, rows);
-            } else if (words == null && !isWholeTileKnown(knownUsers, tile)) {
+            } else if (words == null && (knownUsers == 0 || !isWholeTileKnown(Slots.getHandle(knownUsers), tile))) {
                 words = candidates.provideWords(tile);
             }
             if (words != null) {
@@ -48,7 +49,7 @@ final class NewUsers {
         }
         IdSet rows = IdSets.unite(
                 RowSet.of(candidates.takeRows())
-                        .subtract(content.readRows(TagKey.KNOWN_USERS))
+                        .subtract(content.readRows(TagDictionary.KNOWN_USERS))
                         .collectRows(),
                 IdSet.of(newRows.build().toArray()));
 
@@ -60,7 +61,7 @@ final class NewUsers {
     private void lookUpRows(long knownUsers, IdSet.Cursor rows) {
         for (int index = 0; index < rows.getCardinality(); index++) {
             int row = (int) rows.getBaseId() + rows.getValue(index);
-            if (!Blocks.containsRow(knownUsers, row)) {
+            if (knownUsers == 0 || !Slots.containsRow(knownUsers, row)) {
                 newRows.add(row);
                 hasNewRows = true;
             }

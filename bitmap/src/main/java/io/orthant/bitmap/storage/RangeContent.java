@@ -1,122 +1,109 @@
 package io.orthant.bitmap.storage;
 
+import static io.orthant.bitmap.names.TagDictionary.KNOWN_USERS;
+
 import io.orthant.bitmap.IdInterval;
+import io.orthant.bitmap.expression.Expression;
 import io.orthant.bitmap.expression.TagSet;
 import io.orthant.bitmap.ids.IdSet;
 import io.orthant.bitmap.ids.UpdateBatch;
 import io.orthant.bitmap.memory.NativeHeap;
+import io.orthant.bitmap.names.TagDictionary;
+import io.orthant.bitmap.names.TagSelection;
 import io.orthant.bitmap.rows.RowDictionary;
 import io.orthant.bitmap.rows.RowSet;
 import java.util.Arrays;
-import java.util.List;
 import java.util.Objects;
 import java.util.function.UnaryOperator;
-import java.util.stream.Stream;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** Everything that one version of a range consists of. It has one writer, or any number of readers. */
+/** Everything that one version of a range consists of. It has writers, or any number of readers. */
 final class RangeContent {
-    static final int MIN_PURGED_KEY_COUNT = 1024;
-
-    /** A fork with fewer of the keys copies them, since the whole list would stay on the heap after the next new tag. */
-    private static final int SHARED_KEY_DIVISOR = 2;
-
     final NativeHeap heap;
+    final TagDictionary names;
     final TagDirectory directory;
     final RowDictionary dictionary;
-    final EditLog log;
+    final ColdEditLog coldLog;
     IdInterval interval;
 
-    /** Includes dropped tags at least until they are saved, which keeps their indexes from being reused. */
-    SortedKeys keys = new SortedKeys(new TagKey[0]);
+    /** Volatile, since a checkpoint freezes it while readers fork. */
+    volatile EditLog log = EditLog.EMPTY;
 
-    /** With the unsaved edits of {@link #log}, it reproduces every cold tag. */
+    /** With the unsaved edits of {@link #coldLog}, it reproduces every cold tag. */
     @Nullable
     TagSource source;
 
-    /** The last position of the log that a checkpoint has begun to save. */
-    long frozenPosition;
-
-    /** The added minus the removed pairs since the last finished checkpoint, whether or not they changed anything. */
+    /** The added minus the removed pairs since the last finished checkpoint. */
     long unsavedPairCount;
 
     /** The part of {@link #unsavedPairCount} that the running checkpoint saves. */
     long frozenPairCount;
 
-    /** The highest rewrite position of any entry. */
-    long rewritePosition;
+    /** The number of the checkpoint that saves the last change which the log does not describe. */
+    int rewriteNumber;
 
-    /** The position of the last drop of a tag other than a staged copy. */
-    long dropPosition;
-
-    /** The drops since {@link #keys} was last purged. */
-    int dropCount;
+    /** The number of the checkpoint that saves the last drop of a tag other than a staged copy. */
+    int dropNumber;
 
     /** The fraction of the known users that splits have left here since the rows were numbered. */
     double visibleShare = 1;
 
-    /** The range's clock during the current change, rounded up. */
+    /** The add time of the tags that the current change adds to: the range's clock, rounded up, and at least {@link #birthSeconds}. */
     int clockSeconds;
+
+    /** See {@link RangeVersion#ownsTag}. */
+    int birthSeconds;
+
+    private @Nullable PageWriter writer;
 
     /** Takes over {@code dictionary}. */
     RangeContent(NativeHeap heap, IdInterval interval, RowDictionary dictionary) {
         this.heap = heap;
         this.interval = interval;
         this.dictionary = dictionary;
+        names = heap.getTagDictionary();
         directory = new TagDirectory(heap);
-        log = new EditLog();
+        coldLog = new ColdEditLog();
     }
 
-    private RangeContent(RangeContent original, TagDirectory directory, SortedKeys keys, EditLog log) {
+    private RangeContent(RangeContent original, TagDirectory directory, EditLog log, ColdEditLog coldLog) {
         this.directory = directory;
-        this.keys = keys;
         this.log = log;
+        this.coldLog = coldLog;
         heap = original.heap;
+        names = original.names;
         interval = original.interval;
         dictionary = original.dictionary.fork();
-        frozenPosition = original.frozenPosition;
-        dropPosition = original.dropPosition;
-        dropCount = original.dropCount;
         unsavedPairCount = original.unsavedPairCount;
         frozenPairCount = original.frozenPairCount;
-        rewritePosition = original.rewritePosition;
+        rewriteNumber = original.rewriteNumber;
+        dropNumber = original.dropNumber;
         visibleShare = original.visibleShare;
+        clockSeconds = original.clockSeconds;
+        birthSeconds = original.birthSeconds;
         replaceSource(original.source);
     }
 
     RangeContent fork() {
-        return new RangeContent(this, directory.fork(), keys, log.fork());
+        return new RangeContent(this, directory.fork(), log, coldLog.fork());
     }
 
-    /** Returns a fork without the tags outside {@code tags}. It holds the log only if a cold tag needs it, and only a fork of it may be written. */
+    /** Returns a fork without the tags outside {@code tags}. It holds unsaved edits only if a cold tag needs them. */
     RangeContent forkTags(TagSet tags) {
-        TagKey[] keptKeys = Stream.concat(
-                        listKeys(tags, UnaryOperator.identity()).stream(), Stream.of(TagKey.KNOWN_USERS))
-                .filter(this::hasTag)
-                .sorted()
-                .toArray(TagKey[]::new);
-        TagDirectory keptDirectory = directory.forkTags(keptKeys);
-        boolean needsLog = false;
-        for (TagKey key : keptKeys) {
-            if (!hasUnsavedChanges(key)) {
-                continue;
-            }
-            long entry = keptDirectory.findEntry(key);
-            if (Entries.getHandle(entry) == Blocks.COLD) {
-                needsLog = true;
-            } else {
-                // Prevents an eviction, after which the tag would need its edits.
-                Entries.setRewritePosition(entry, Entries.getEditPosition(entry));
-            }
-        }
-        // Readers skip the keys without an entry, so a fork with most of the keys needs no list of its own.
-        boolean sharesKeys =
-                keptKeys.length > Math.max(KeySlice.MIN_SHARED_KEY_COUNT, keys.maxKeyCount / SHARED_KEY_DIVISOR);
+        IntStream matches = tags.prefixes().stream()
+                .flatMapToInt(prefix -> Arrays.stream(
+                        names.selectTags(new Expression.Pattern(prefix)).toIds(directory::getPageMask)));
+        IntStream named = tags.names().stream().mapToInt(name -> findId(TagKey.of(name)));
+        int[] keptIds = IntStream.concat(IntStream.concat(matches, named), IntStream.of(KNOWN_USERS))
+                .toArray();
+        TagDirectory keptDirectory = directory.forkTags(TagSelection.ofIds(keptIds));
+        boolean needsEdits = coldLog.getUnsavedBytes() > 0
+                && Arrays.stream(keptIds)
+                        .mapToLong(keptDirectory::getHandle)
+                        .anyMatch(handle -> Blocks.isCold(handle) && coldLog.hasUnsavedEdits(handle));
         return new RangeContent(
-                this,
-                keptDirectory,
-                sharesKeys ? keys : new SortedKeys(keptKeys, tags.prefixes()),
-                needsLog ? log.fork() : log.forkWithoutEdits());
+                this, keptDirectory, log.discardBatches(), needsEdits ? coldLog.fork() : coldLog.forkWithoutEdits());
     }
 
     void release() {
@@ -137,79 +124,111 @@ final class RangeContent {
         source = newSource;
     }
 
+    /** Returns the writer of the changes that are not made in parallel. */
+    PageWriter getWriter() {
+        if (writer == null) {
+            writer = new PageWriter(this);
+        }
+        return writer;
+    }
+
+    /** Logs the changes of {@link #getWriter}. */
+    void appendEdits() {
+        if (writer != null) {
+            takeEdits(writer);
+        }
+    }
+
+    /** Logs the changes of {@link #getWriter}, and then those of {@code taskWriter}. No writer may be running. */
+    void appendEdits(PageWriter taskWriter) {
+        appendEdits();
+        takeEdits(taskWriter);
+    }
+
+    private void takeEdits(PageWriter changer) {
+        if (changer.edits.getEditCount() > 0) {
+            unsavedPairCount += changer.addedPairCount;
+            rewriteNumber = changer.hasRewrites ? log.getCheckpointNumber() : rewriteNumber;
+            dropNumber = changer.hasDrops ? log.getCheckpointNumber() : dropNumber;
+            changer.addedPairCount = 0;
+            changer.hasRewrites = false;
+            changer.hasDrops = false;
+            appendBatch(changer.edits.takeBatch());
+        }
+    }
+
+    /** Every change of a tag passes through here. */
+    private void appendBatch(EditBatch batch) {
+        log = log.withBatch(batch);
+    }
+
     /** Maps the IDs of {@code batch} to rows, and applies its suppressions. Every write passes through here. */
     UpdateBatch toRows(UpdateBatch batch) {
         return dictionary.toRows(batch, new SuppressionList(this));
     }
 
-    boolean hasTag(TagKey key) {
-        return directory.getHandle(key) != Blocks.ABSENT;
-    }
-
-    boolean hasUnsavedChanges(TagKey key) {
-        return !log.isSaved(Entries.getEditPosition(directory.findEntry(key)));
-    }
-
-    /** Makes a tag cold if the files and the log reproduce it, and returns the bytes of the block that it released. */
-    long evictTag(TagKey key) {
-        long entry = directory.findEntry(key);
-        long block = Blocks.getBlock(Entries.getHandle(entry));
-        if (block == 0 || !log.isSaved(Entries.getRewritePosition(entry)) || key.isAlwaysResident()) {
-            return 0;
-        }
-        long byteCount = heap.getCapacity(block);
-        new TagEditor(heap).replaceBlock(directory.provideEntry(key), Blocks.COLD);
-        return byteCount;
-    }
-
-    /** Forgets the keys of saved drops, once there are enough to pay for the scan. */
-    void purgeDroppedKeys() {
-        if (dropCount >= MIN_PURGED_KEY_COUNT) {
-            keys = new SortedKeys(Arrays.stream(keys.toArray())
-                    .filter(key -> hasTag(key) || hasUnsavedChanges(key))
-                    .toArray(TagKey[]::new));
-            dropCount = 0;
+    /** Hides the users outside {@code newInterval}. */
+    void restrictInterval(IdInterval newInterval) {
+        interval = newInterval;
+        dictionary.restrict(newInterval);
+        RowSet knownRows = readRows(KNOWN_USERS);
+        RowSet visibleRows = createRowFilter().apply(knownRows);
+        long knownCount = knownRows.countRows();
+        long visibleCount = visibleRows.countRows();
+        dictionary.setUserCount(visibleCount);
+        if (visibleCount < knownCount) {
+            getWriter().replaceTag(KNOWN_USERS, visibleRows);
+            double share = (double) visibleCount / (double) knownCount;
+            visibleShare *= share;
+            unsavedPairCount = (long) (share * (double) unsavedPairCount);
+            frozenPairCount = (long) (share * (double) frozenPairCount);
         }
     }
 
-    /** Lists staged copies if {@code prefix} is a staged key, and ordinary tags otherwise. */
-    Stream<TagKey> streamKeys(TagKey prefix, TagKey from) {
-        TagKey[] sortedKeys = keys.getKeysCovering(prefix);
-        return Arrays.stream(sortedKeys, SortedKeys.findLowerBound(sortedKeys, from), sortedKeys.length)
-                .takeWhile(key -> key.isInternal() == prefix.isInternal() && key.startsWith(prefix))
-                .filter(this::hasTag);
+    /** The result may be the ID of a tag that this content lacks. */
+    int findId(TagKey key) {
+        return key.findId(names);
+    }
+
+    boolean hasTag(int tagId) {
+        return directory.hasTag(tagId);
+    }
+
+    /** Lists staged copies if {@code prefix} is a staged key, and ordinary tags otherwise, in the order of their names. */
+    IntStream streamIds(TagKey prefix, TagKey from) {
+        return names.streamIds(prefix.getName(), from.getName()).filter(directory::hasTag);
     }
 
     /** Returns the existing tags of {@code tags}, or the existing copies to which {@code toCopy} maps them. */
-    List<TagKey> listKeys(TagSet tags, UnaryOperator<TagKey> toCopy) {
-        return Stream.concat(
-                        tags.names().stream().map(TagKey::of).map(toCopy).filter(this::hasTag),
-                        tags.prefixes().stream()
-                                .map(TagKey::of)
-                                .map(toCopy)
-                                .flatMap(prefix -> streamKeys(prefix, prefix)))
-                .distinct()
-                .toList();
+    int[] listIds(TagSet tags, UnaryOperator<TagKey> toCopy) {
+        IntStream named = tags.names().stream()
+                .map(TagKey::of)
+                .map(toCopy)
+                .mapToInt(this::findId)
+                .filter(directory::hasTag);
+        IntStream matches =
+                tags.prefixes().stream().map(TagKey::of).map(toCopy).flatMapToInt(prefix -> streamIds(prefix, prefix));
+        return TagSelection.ofIds(IntStream.concat(named, matches).toArray()).toIds();
     }
 
     /** Returns a tag's rows, including hidden ones. A cold tag stays cold. */
-    RowSet readRows(TagKey key) {
-        long handle = directory.getHandle(key);
-        if (handle != Blocks.COLD) {
-            return handle == Blocks.ABSENT ? RowSet.EMPTY : Entries.readRows(directory.findEntry(key));
+    RowSet readRows(int tagId) {
+        long slot = directory.findSlot(tagId);
+        long handle = slot == 0 ? Blocks.ABSENT : Slots.getHandle(slot);
+        if (!Blocks.isCold(handle)) {
+            return slot == 0 ? RowSet.EMPTY : Slots.readRows(slot);
         }
-        StoredTag saved = Objects.requireNonNull(source).readTag(key);
-        int[] unsavedEdits = log.readEdits(Entries.getEditPosition(directory.findEntry(key)));
-        return EditSequence.of(unsavedEdits).applyTo(saved.computeMembers());
+        StoredTag saved = Objects.requireNonNull(source).readTag(TagKey.of(names, tagId));
+        return EditSequence.of(coldLog.readEdits(handle)).applyTo(saved.computeMembers());
     }
 
     /** Returns those of {@code rows} that are in a tag that is always resident. */
-    IdSet selectMembers(TagKey key, IdSet.Cursor rows) {
+    IdSet selectMembers(int tagId, IdSet.Cursor rows) {
         IdSet.Builder members = new IdSet.Builder();
-        while (hasTag(key) && rows.next()) {
-            long entry = directory.findEntry(key);
+        long slot = directory.findSlot(tagId);
+        while (slot != 0 && rows.next()) {
             rows.forEachId(row -> {
-                if (Entries.containsRow(entry, (int) row)) {
+                if (Slots.containsRow(slot, (int) row)) {
                     members.add(row);
                 }
             });

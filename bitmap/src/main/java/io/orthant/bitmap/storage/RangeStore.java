@@ -6,9 +6,10 @@ import io.orthant.bitmap.ids.IdSet;
 import io.orthant.bitmap.ids.UpdateBatch;
 import io.orthant.bitmap.kernel.Memory;
 import io.orthant.bitmap.memory.NativeHeap;
+import io.orthant.bitmap.names.TagDictionary;
 import io.orthant.bitmap.rows.RowDictionary;
 import io.orthant.bitmap.rows.RowSet;
-import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -21,17 +22,13 @@ import org.jspecify.annotations.Nullable;
  */
 public final class RangeStore implements AutoCloseable {
     /** Applying a batch of at most this many pairs reads no file. */
-    public static final int MAX_NON_BLOCKING_PAIR_COUNT = TagWriter.MAX_COLD_EDIT_COUNT;
+    public static final int MAX_NON_BLOCKING_PAIR_COUNT = PageWriter.MAX_COLD_EDIT_COUNT;
 
     private static final long MOVED_BYTES_PER_STEP = 2 << 20;
-
-    /** Sorting this many names into a range's list takes about 0.3 ms. */
-    private static final int MAX_UNSORTED_KEY_COUNT = 256;
 
     private final EvictionClock evictionClock = new EvictionClock();
 
     private long replayBytes;
-    private long sortedKeyMark;
     private int nextMovedPage;
     private long clockMillis;
     private RangeContent content;
@@ -39,7 +36,7 @@ public final class RangeStore implements AutoCloseable {
     private @Nullable Checkpoint runningCheckpoint;
     private boolean isClosed;
 
-    private RangeStore(RangeContent content) {
+    RangeStore(RangeContent content) {
         this.content = content;
         version = new RangeVersion(content);
     }
@@ -62,10 +59,27 @@ public final class RangeStore implements AutoCloseable {
         this.clockMillis = clockMillis;
     }
 
-    /** Returns how many of {@code tags} exist and were added to or replaced less than {@code maxIdleSeconds} ago. */
+    /** Returns the lowest add time of the tags that this range {@linkplain RangeVersion#ownsTag owns}. Its files do not store that. */
+    public int getBirthSeconds() {
+        return content.birthSeconds;
+    }
+
+    /** Makes the range own only the tags with an add time from {@code birthSeconds} on, which every later add has. */
+    public void setBirthSeconds(int birthSeconds) {
+        if (birthSeconds != content.birthSeconds) {
+            editContent(target -> target.birthSeconds = birthSeconds);
+        }
+    }
+
+    /** Makes a right half own none of the tags that it has got from the split, since the left half keeps those. */
+    public void disownTags() {
+        setBirthSeconds(getClockSeconds() + 1);
+    }
+
+    /** Returns how many of {@code tags} this range owns and has added to or replaced less than {@code maxIdleSeconds} ago. */
     public long countActiveTags(TagSet tags, long maxIdleSeconds) {
-        return content.listKeys(tags, UnaryOperator.identity()).stream()
-                .filter(key -> version.getIdleSeconds(key, clockMillis) < maxIdleSeconds)
+        return version.toKeys(Arrays.stream(content.listIds(tags, UnaryOperator.identity())))
+                .filter(key -> version.ownsTag(key) && version.getIdleSeconds(key, clockMillis) < maxIdleSeconds)
                 .count();
     }
 
@@ -112,12 +126,12 @@ public final class RangeStore implements AutoCloseable {
 
     /** Returns the sum of the sizes of {@code tags}. */
     public long countPairs(TagSet tags) {
-        return countMembers(content.listKeys(tags, UnaryOperator.identity()));
+        return countMembers(content.listIds(tags, UnaryOperator.identity()));
     }
 
     /** Returns the sum of the sizes of the staged copies of {@code tags}. */
     public long countStagedPairs(TagSet tags) {
-        return countMembers(content.listKeys(tags, TagKey::toStagedKey));
+        return countMembers(content.listIds(tags, TagKey::toStagedKey));
     }
 
     public long countStagedMembers(String tag) {
@@ -155,6 +169,7 @@ public final class RangeStore implements AutoCloseable {
             throw new IllegalArgumentException("atId " + atId + " is not a chunk bound inside " + interval);
         }
         RangeStore right = new RangeStore(version.getContent().fork());
+        right.clockMillis = clockMillis;
         right.restrictInterval(new IdInterval(atId, interval.lastId()));
         return right;
     }
@@ -173,13 +188,9 @@ public final class RangeStore implements AutoCloseable {
         return nextMovedPage == 0;
     }
 
-    /** Returns a task for any thread that sorts the new tag names before a listing has to, or null if they are few. */
+    /** Returns a task for any thread that maintains the node's tag names, or null if none is due. */
     public @Nullable Runnable takeSortTask() {
-        if (Math.abs(content.keys.addedCount - sortedKeyMark) < MAX_UNSORTED_KEY_COUNT) {
-            return null;
-        }
-        sortedKeyMark = content.keys.addedCount;
-        return content.keys::toArray;
+        return content.names.needsMaintenance() ? content.names::maintainNames : null;
     }
 
     /** Returns what the last checkpoint saved, or null if there was none. */
@@ -189,7 +200,7 @@ public final class RangeStore implements AutoCloseable {
 
     /** Returns the bytes of Java heap that a checkpoint would release. */
     public long getUnsavedBytes() {
-        return content.log.getUnsavedBytes() + replayBytes;
+        return content.log.getByteCount() + content.coldLog.getUnsavedBytes() + replayBytes;
     }
 
     /** Returns an estimate of the bytes that the unsaved changes add to the range. */
@@ -203,11 +214,11 @@ public final class RangeStore implements AutoCloseable {
 
     /** Returns whether a tag can be evicted only after the next checkpoint. */
     public boolean hasUnevictableTags() {
-        return !content.log.isSaved(content.rewritePosition);
+        return !content.log.isSaved(content.rewriteNumber);
     }
 
     public boolean hasUnsavedDrops() {
-        return !content.log.isSaved(content.dropPosition);
+        return !content.log.isSaved(content.dropNumber);
     }
 
     /** Returns the fraction of the known users that splits have left in this range since its rows were numbered. */
@@ -223,7 +234,8 @@ public final class RangeStore implements AutoCloseable {
         Checkpoint checkpoint = new Checkpoint(version.retain(), isRenumbering);
         runningCheckpoint = checkpoint;
         // Only the writer depends on these fields, so setting them needs no fork.
-        content.frozenPosition = content.log.getLastPosition();
+        content.log = content.log.freeze();
+        content.coldLog.freeze();
         content.frozenPairCount = content.unsavedPairCount;
         return checkpoint;
     }
@@ -233,9 +245,9 @@ public final class RangeStore implements AutoCloseable {
         endCheckpoint(checkpoint);
         editContent(target -> {
             target.replaceSource(source);
-            target.log.markSaved(target.frozenPosition);
+            target.log = target.log.discardFrozen();
+            target.coldLog.discardFrozen();
             target.unsavedPairCount -= target.frozenPairCount;
-            target.purgeDroppedKeys();
         });
     }
 
@@ -249,6 +261,7 @@ public final class RangeStore implements AutoCloseable {
                 throw new IllegalArgumentException("the checkpoint of " + version.getInterval() + " does not renumber");
             }
             reopened.replayChanges(checkpoint);
+            reopened.setBirthSeconds(content.birthSeconds);
             version.release();
             version = reopened.version.retain();
             content = reopened.content;
@@ -294,11 +307,11 @@ public final class RangeStore implements AutoCloseable {
     private void replaceTag(TagKey key, Selector selector) {
         applyChange(0, target -> {
             long selected = BlockCodec.allocateBitset(target.heap, target.dictionary.getRowCount() / Blocks.TILE_ROWS);
-            try {
+            try (TagDictionary.Pin pin = target.names.pinIds()) {
                 selector.selectRows(
                         new RangeVersion(target),
                         (words, tile) -> Memory.write(Blocks.getElementAddress(selected, tile), words));
-                new TagWriter(target).replaceTag(key, BlockCodec.decode(selected));
+                target.getWriter().replaceTag(pin.provideId(key.getName()), BlockCodec.decode(selected));
             } finally {
                 Blocks.release(target.heap, selected);
             }
@@ -306,87 +319,64 @@ public final class RangeStore implements AutoCloseable {
     }
 
     private void restrictInterval(IdInterval interval) {
-        applyChange(0, target -> new TagWriter(target).restrictInterval(interval));
+        applyChange(0, target -> target.restrictInterval(interval));
     }
 
-    private long countMembers(List<TagKey> keys) {
+    private long countMembers(int[] tagIds) {
         UnaryOperator<RowSet> rowFilter = version.getContent().createRowFilter();
-        return keys.stream()
-                .mapToLong(key -> rowFilter.apply(content.readRows(key)).countRows())
+        return Arrays.stream(tagIds)
+                .mapToLong(tagId -> rowFilter.apply(content.readRows(tagId)).countRows())
                 .sum();
     }
 
     /** Applies a logical change, which must be stated in IDs so that it can be repeated on other row numbers. */
     private void applyChange(long retainedBytes, Consumer<RangeContent> edit) {
-        int clockSeconds = Math.toIntExact(Math.ceilDiv(clockMillis, 1000));
-        Consumer<RangeContent> change = target -> {
-            target.clockSeconds = clockSeconds;
-            edit.accept(target);
-        };
-        if (runningCheckpoint != null && runningCheckpoint.isRenumbering()) {
-            runningCheckpoint.changesToReplay.add(change);
-            replayBytes += retainedBytes;
-        }
-        editContent(change);
+        recordChange(retainedBytes, edit);
+        editContent(edit);
     }
 
-    private void editContent(Consumer<RangeContent> edit) {
+    /** Keeps a change for a running renumbering, which repeats it at the current time of the clock. */
+    void recordChange(long retainedBytes, Consumer<RangeContent> edit) {
+        if (runningCheckpoint != null && runningCheckpoint.isRenumbering()) {
+            int clockSeconds = getClockSeconds();
+            runningCheckpoint.changesToReplay.add(target -> {
+                target.clockSeconds = clockSeconds;
+                edit.accept(target);
+            });
+            replayBytes += retainedBytes;
+        }
+    }
+
+    /** Returns the add time of the tags that a change adds to now. */
+    int getClockSeconds() {
+        return Math.max(content.birthSeconds, Math.toIntExact(Math.ceilDiv(clockMillis, 1000)));
+    }
+
+    /** Returns writable content. The store has no valid version until {@link #finishEdit}. */
+    RangeContent beginEdit() {
         if (isClosed) {
             throw new IllegalStateException("the store of " + version.getInterval() + " is closed");
         }
         content = version.takeContent();
+        content.clockSeconds = getClockSeconds();
+        return content;
+    }
+
+    void finishEdit() {
+        content.appendEdits();
+        version = new RangeVersion(content);
+    }
+
+    private void editContent(Consumer<RangeContent> edit) {
+        RangeContent target = beginEdit();
         try {
-            edit.accept(content);
+            edit.accept(target);
         } finally {
-            version = new RangeVersion(content);
+            finishEdit();
         }
     }
 
     private static boolean isChunkBound(long id) {
         return id % IdSet.CHUNK_SIZE == 0;
-    }
-
-    /** Builds a store from what a checkpoint saved. It ends with {@link #finish} or {@link #abort}. */
-    public static final class Loader {
-        private final RangeContent content;
-        private final TagSource source;
-        private final List<TagKey> keys = new ArrayList<>();
-
-        /** Takes over {@code dictionary} and retains {@code source}. */
-        public Loader(NativeHeap heap, IdInterval interval, RowDictionary dictionary, TagSource source) {
-            this.source = source;
-            content = new RangeContent(heap, interval, dictionary);
-            content.replaceSource(source);
-        }
-
-        public void addTag(TagKey key, StoredTag tag) {
-            keys.add(key);
-            new TagEditor(content.heap).replaceRows(content.directory.provideEntry(key), tag.computeMembers());
-        }
-
-        /** Adds a tag that is loaded when a query first reads it. One that is always resident is loaded at once. */
-        public void addColdTag(TagKey key) {
-            if (key.isAlwaysResident()) {
-                addTag(key, source.readTag(key));
-            } else {
-                keys.add(key);
-                Entries.setHandle(content.directory.provideEntry(key), Blocks.COLD);
-            }
-        }
-
-        public void setAddSeconds(TagKey key, int addSeconds) {
-            Entries.setAddSeconds(content.directory.provideEntry(key), addSeconds);
-        }
-
-        /** Hides the users outside the interval, and returns the store. */
-        public RangeStore finish() {
-            content.keys = new SortedKeys(keys.stream().sorted().toArray(TagKey[]::new));
-            new TagWriter(content).restrictInterval(content.interval);
-            return new RangeStore(content);
-        }
-
-        public void abort() {
-            content.release();
-        }
     }
 }

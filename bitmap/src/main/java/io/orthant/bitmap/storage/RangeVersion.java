@@ -4,14 +4,16 @@ import io.orthant.bitmap.IdInterval;
 import io.orthant.bitmap.expression.Expression;
 import io.orthant.bitmap.expression.TagSet;
 import io.orthant.bitmap.ids.IdSet;
+import io.orthant.bitmap.names.TagDictionary;
+import io.orthant.bitmap.names.TagSelection;
 import io.orthant.bitmap.rows.RowDictionary;
 import io.orthant.bitmap.rows.RowSet;
-import java.util.BitSet;
-import java.util.Collections;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -66,12 +68,7 @@ public final class RangeVersion {
      */
     public RangeVersion retainWithoutBitsets() {
         RangeContent fork = getContent().fork();
-        BitSet bitsetIndexes = fork.directory.findBitsets();
-        for (TagKey key : fork.keys.toArray()) {
-            if (bitsetIndexes.get(key.getIndex())) {
-                fork.evictTag(key);
-            }
-        }
+        EvictionClock.evictAll(fork, tagId -> Blocks.getEncoding(fork.directory.getHandle(tagId)) == Blocks.BITSET);
         return new RangeVersion(fork);
     }
 
@@ -80,6 +77,7 @@ public final class RangeVersion {
         RangeContent switched = getContent().fork();
         try {
             switches.forEach(new StagedTags(switched)::switchTags);
+            switched.appendEdits();
         } catch (UnreadableTagException e) {
             switched.release();
             throw e;
@@ -113,11 +111,57 @@ public final class RangeVersion {
     }
 
     public boolean hasTag(TagKey key) {
-        return getContent().hasTag(key);
+        return hasTag(findId(key));
+    }
+
+    /** Replicas may differ in a tag that has no member here and that this range does not {@linkplain #ownsTag own}. */
+    public boolean hasTag(int tagId) {
+        return getContent().hasTag(tagId);
+    }
+
+    /**
+     * Returns whether the tag is internal, or was added to or replaced since a split made this range as a right half. That depends only
+     * on the log. Some range owns each existing tag, so a range that does not may omit the tag once it has no member.
+     */
+    public boolean ownsTag(TagKey key) {
+        long slot = getContent().directory.findSlot(findId(key));
+        return slot != 0 && (Slots.getAddSeconds(slot) >= content.birthSeconds || key.isInternal());
+    }
+
+    public TagDictionary getTagDictionary() {
+        return content.names;
+    }
+
+    /** Returns an ID for the other methods, which accept those of absent tags and {@link TagDictionary#NO_TAG}. */
+    public int findId(TagKey key) {
+        return getContent().findId(key);
+    }
+
+    /** Returns one bit for each of the page's 64 IDs, which is set if this version {@linkplain #hasTag(int) has} the tag. */
+    public long getPageMask(int pageNumber) {
+        return getContent().directory.getPageMask(pageNumber);
+    }
+
+    /** Returns the selected tags that this version has, in ascending order. */
+    public int[] listTagIds(TagSelection tags) {
+        return tags.toIds(getContent().directory::getPageMask);
+    }
+
+    /** Returns the number of a tag's rows, including hidden ones, or -1 for a bitset, runs or a cold tag. */
+    public long getMemberBound(int tagId) {
+        long handle = getContent().directory.getHandle(tagId);
+        return switch (Blocks.getEncoding(handle)) {
+            case Blocks.BITSET, Blocks.RUNS, Blocks.COLD -> -1;
+            default -> Blocks.getCount(handle) + Slots.getInlineCount(handle);
+        };
     }
 
     public boolean isCold(TagKey key) {
-        return getContent().directory.getHandle(key) == Blocks.COLD;
+        return isCold(findId(key));
+    }
+
+    public boolean isCold(int tagId) {
+        return Blocks.isCold(getContent().directory.getHandle(tagId));
     }
 
     /** Returns whether any one tag would stay resident once it is loaded. */
@@ -128,15 +172,18 @@ public final class RangeVersion {
 
     /** Returns a tag's rows, including hidden ones, for use while this version is retained. A cold tag stays cold. */
     public RowSet readRows(TagKey key) {
-        return getContent().readRows(key);
+        return readRows(findId(key));
+    }
+
+    public RowSet readRows(int tagId) {
+        return getContent().readRows(tagId);
     }
 
     /** Returns the whole seconds from the last add or replace of an existing tag to {@code clockMillis}, or one less. */
     public long getIdleSeconds(TagKey key, long clockMillis) {
         return Math.max(
                 0,
-                clockMillis / 1000
-                        - Entries.getAddSeconds(getContent().directory.findEntry(key)));
+                clockMillis / 1000 - Slots.getAddSeconds(getContent().directory.findSlot(findId(key))));
     }
 
     /**
@@ -146,7 +193,7 @@ public final class RangeVersion {
     public Function<TagKey, @Nullable IdSet> createTagReader(int maxBytes, int maxListedCount) {
         UnaryOperator<RowSet> rowFilter = getContent().createRowFilter();
         return key -> {
-            RowSet rows = rowFilter.apply(content.readRows(key)).cacheSinglePart();
+            RowSet rows = rowFilter.apply(readRows(key)).cacheSinglePart();
             long byteCount = 0;
             long listedCount = 0;
             for (IdSet part : rows) {
@@ -175,27 +222,35 @@ public final class RangeVersion {
 
     /** Like {@link #listTags}, but lazy. The version must stay retained while the stream is in use. */
     public Stream<TagKey> streamTags(String prefix, @Nullable String fromTag) {
-        TagKey prefixKey = TagKey.of(prefix);
-        TagKey from = fromTag == null ? prefixKey : Collections.max(List.of(prefixKey, TagKey.of(fromTag)));
-        return getContent().streamKeys(prefixKey, from);
+        return toKeys(streamTagIds(prefix, fromTag));
     }
 
-    /** Returns the tags that {@code matcher} stands for, lazily. Those of a tag range include the tags of other ranges and
-     * of other forms, which the caller skips. */
+    /** Like {@link #streamTags}, with IDs. */
+    public IntStream streamTagIds(String prefix, @Nullable String fromTag) {
+        return getContent().streamIds(TagKey.of(prefix), TagKey.of(fromTag == null ? prefix : fromTag));
+    }
+
+    /** Returns the tags that {@code matcher} stands for. */
     public Stream<TagKey> streamCandidates(Expression.TagMatcher matcher) {
-        return matcher instanceof Expression.TagRange range
-                ? TagKey.streamRange(range)
-                : streamTags(matcher.prefix(), null);
+        return toKeys(Arrays.stream(listTagIds(content.names.selectTags(matcher))));
     }
 
-    /** Loads directory entries with overlapping cache misses. The result only keeps the JIT from removing the loads. */
+    /** Like {@link #prefetchSlots}. */
     public int prefetchEntries(TagKey[] keys) {
-        return getContent().directory.prefetchEntries(keys, keys.length);
+        int[] tagIds = new int[keys.length];
+        Arrays.setAll(tagIds, index -> content.findId(keys[index]));
+        return prefetchSlots(tagIds, tagIds.length);
+    }
+
+    /** Loads the slots of tags with overlapping cache misses. The result only keeps the JIT from removing the loads. */
+    public int prefetchSlots(int[] tagIds, int count) {
+        return getContent().directory.prefetchSlots(tagIds, count);
     }
 
     /** Returns the resident bytes of {@code tag}, for the roofline of benchmarks. */
     public long computeTagBytes(String tag) {
-        return Entries.BYTES + Blocks.getByteCount(getContent().directory.getHandle(TagKey.of(tag)));
+        long handle = getContent().directory.getHandle(findId(TagKey.of(tag)));
+        return Slots.BYTES + (long) Slots.getInlineCount(handle) * Integer.BYTES + Blocks.getByteCount(handle);
     }
 
     /** Returns about the memory that this version's tags would take if it shared them with no other. */
@@ -212,9 +267,12 @@ public final class RangeVersion {
     public long computeDigest(Runnable pause) {
         UnaryOperator<RowSet> rowFilter = getContent().createRowFilter();
         long sum = 0;
-        for (TagKey key : content.keys.toArray()) {
-            RowSet rows = rowFilter.apply(content.readRows(key));
-            if (key.isAlwaysResident() ? rows.countRows(0) > 0 : content.hasTag(key)) {
+        for (int tagId = content.directory.findNextTag(0);
+                tagId != TagDictionary.NO_TAG;
+                tagId = content.directory.findNextTag(tagId + 1)) {
+            TagKey key = TagKey.of(content.names, tagId);
+            RowSet rows = rowFilter.apply(content.readRows(tagId));
+            if ((!key.isAlwaysResident() && ownsTag(key)) || rows.countRows(0) > 0) {
                 long digest = 0;
                 for (IdSet part : rows) {
                     digest += content.dictionary.digestRows(part);
@@ -227,6 +285,10 @@ public final class RangeVersion {
             }
         }
         return sum;
+    }
+
+    Stream<TagKey> toKeys(IntStream tagIds) {
+        return tagIds.mapToObj(tagId -> TagKey.of(content.names, tagId));
     }
 
     RangeContent getContent() {

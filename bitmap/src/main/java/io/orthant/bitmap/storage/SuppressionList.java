@@ -2,6 +2,8 @@ package io.orthant.bitmap.storage;
 
 import io.orthant.bitmap.IdInterval;
 import io.orthant.bitmap.ids.IdSet;
+import io.orthant.bitmap.kernel.Memory;
+import io.orthant.bitmap.names.TagDictionary;
 import io.orthant.bitmap.rows.RowSet;
 import io.orthant.bitmap.rows.SuppressedRows;
 import java.util.ArrayList;
@@ -15,7 +17,7 @@ import java.util.stream.Stream;
  * snapshots, splits, renumberings and digests cover it like any other.
  */
 public final class SuppressionList implements SuppressedRows {
-    private static final TagKey KEY = TagKey.SUPPRESSED_USERS;
+    private static final int TAG_ID = TagDictionary.SUPPRESSED_USERS;
 
     /** About 1 MiB of the longest string IDs. */
     private static final int MAX_PART_SIZE = 4096;
@@ -29,10 +31,10 @@ public final class SuppressionList implements SuppressedRows {
     /** Returns the suppressed users in {@code interval} lazily, in disjoint, non-empty parts of no particular order. */
     public static Stream<IdSet> streamUsers(RangeVersion version, IdInterval interval) {
         RangeContent content = version.getContent();
-        if (!content.hasTag(KEY)) {
+        if (!content.hasTag(TAG_ID)) {
             return Stream.empty();
         }
-        RowSet rows = content.readRows(KEY).intersect(content.dictionary.selectRowSet(interval));
+        RowSet rows = content.readRows(TAG_ID).intersect(content.dictionary.selectRowSet(interval));
         return IntStream.range(0, rows.getPartCount())
                 .mapToObj(rows::readPart)
                 .flatMap(part -> splitRows(part).stream())
@@ -42,25 +44,25 @@ public final class SuppressionList implements SuppressedRows {
     /** Returns those of {@code userIds} that are suppressed. They must lie inside the range. */
     public static IdSet selectUsers(RangeVersion version, IdSet userIds) {
         RangeContent content = version.getContent();
-        return content.dictionary.toIds(
-                content.selectMembers(KEY, content.dictionary.findRows(userIds).openCursor()));
+        return content.dictionary.toIds(content.selectMembers(
+                TAG_ID, content.dictionary.findRows(userIds).openCursor()));
     }
 
     @Override
     public boolean isEmpty() {
-        return !content.hasTag(KEY);
+        return !content.hasTag(TAG_ID);
     }
 
     @Override
     public boolean containsRow(int row) {
-        return Entries.containsRow(content.directory.findEntry(KEY), row);
+        return Slots.containsRow(content.directory.findSlot(TAG_ID), row);
     }
 
     @Override
     public void clearBits(int tile, long[] words) {
-        long entry = content.directory.findEntry(KEY);
-        long handle = Entries.getHandle(entry);
-        IdSet.Cursor rows = (tile < Blocks.getTileCount(handle)
+        long slot = content.directory.findSlot(TAG_ID);
+        long handle = Slots.getHandle(slot);
+        IdSet.Cursor rows = (Blocks.getBlock(handle) != 0 && tile < Blocks.getTileCount(handle)
                         ? BlockCodec.readTiles(handle, tile, tile + 1)
                         : IdSet.EMPTY)
                 .openCursor();
@@ -69,8 +71,8 @@ public final class SuppressionList implements SuppressedRows {
             rows.setBits(suppressedWords);
             Arrays.setAll(words, index -> words[index] & ~suppressedWords[index]);
         }
-        for (int index = 0; index < Entries.getTailCount(entry); index++) {
-            int row = Entries.getTailRow(entry, index);
+        for (int index = 0; index < Slots.getInlineCount(handle); index++) {
+            int row = Memory.getInt(Slots.getInlineAddress(slot, handle), index);
             if (row >>> Blocks.TILE_BITS == tile) {
                 words[(char) row >>> 6] &= ~(1L << row);
             }
@@ -80,14 +82,14 @@ public final class SuppressionList implements SuppressedRows {
     @Override
     public void addRows(IdSet rows) {
         if (!rows.isEmpty()) {
-            new TagWriter(content).editTag(KEY, rows::openCursor, true);
+            content.getWriter().editTag(TAG_ID, rows::openCursor, true);
         }
     }
 
     @Override
     public IdSet removeRows(IdSet rows) {
-        IdSet suppressedRows = content.selectMembers(KEY, rows.openCursor());
-        new TagWriter(content).editTag(KEY, suppressedRows::openCursor, false);
+        IdSet suppressedRows = content.selectMembers(TAG_ID, rows.openCursor());
+        content.getWriter().editTag(TAG_ID, suppressedRows::openCursor, false);
         return suppressedRows;
     }
 

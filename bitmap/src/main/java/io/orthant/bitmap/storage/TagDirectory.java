@@ -1,30 +1,29 @@
 package io.orthant.bitmap.storage;
 
+import static io.orthant.bitmap.names.TagDictionary.PAGE_BITS;
+
 import io.orthant.bitmap.memory.Native;
 import io.orthant.bitmap.memory.NativeHeap;
+import io.orthant.bitmap.names.TagDictionary;
+import io.orthant.bitmap.names.TagSelection;
 import java.util.Arrays;
-import java.util.BitSet;
-import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 
-/** The entries of a range's tags by key index, in pages that forks share. A page holds one reference to each of its blocks. */
+/**
+ * Finds the slots of a range's tags by ID. A <em>leaf</em> is a block with the entries of 64 consecutive {@link Pages}, and holds one
+ * reference to each. Forks share leaves, pages and blocks, and a writer copies what is shared from the top down.
+ */
 final class TagDirectory {
-    /** A fork retains every page, and copying a page retains every block in it; 32 entries balance the two. */
-    private static final int PAGE_BITS = 5;
+    private static final int LEAF_BITS = 6;
+    private static final int LEAF_PAGES = 1 << LEAF_BITS;
+    private static final int LEAF_BYTES = LEAF_PAGES * Pages.ENTRY_BYTES;
 
-    private static final int PAGE_ENTRIES = 1 << PAGE_BITS;
-    private static final int PAGE_BYTES = PAGE_ENTRIES * Entries.BYTES;
+    /** Visiting a slot takes about as long as copying this many bytes. */
+    private static final int VISIT_BYTES = 32;
 
     private final NativeHeap heap;
 
-    /** 0 for a page without tags. */
-    private long[] pages = new long[0];
-
-    /** The pages that are known not to be shared, which saves an update the cache miss on the reference count. */
-    private boolean[] isExclusive = new boolean[0];
-
-    /** Unless null, the directory is read-only, and {@link #pages} has only the pages with these ascending indexes. */
-    private int @Nullable [] sparsePageIndexes;
+    /** 0 for a leaf that never had a tag. */
+    private long[] leaves = {};
 
     TagDirectory(NativeHeap heap) {
         this.heap = heap;
@@ -33,186 +32,206 @@ final class TagDirectory {
     /** Several threads may fork a directory that nobody writes. */
     TagDirectory fork() {
         TagDirectory copy = new TagDirectory(heap);
-        copy.pages = copyPageTable();
-        copy.isExclusive = new boolean[copy.pages.length];
-        Arrays.fill(isExclusive, false);
-        for (long page : pages) {
-            if (page != 0) {
-                heap.retain(page);
+        copy.leaves = leaves.clone();
+        for (long leaf : leaves) {
+            if (leaf != 0) {
+                heap.retain(leaf);
             }
         }
         return copy;
     }
 
-    /** Returns a read-only directory with only the distinct {@code keys}, which shares their blocks. Its size depends on no other tag. */
-    TagDirectory forkTags(TagKey[] keys) {
+    /** Returns a directory with only the selected tags, which shares their blocks. */
+    TagDirectory forkTags(TagSelection tags) {
         TagDirectory copy = new TagDirectory(heap);
-        for (TagKey key : keys) {
-            copyEntry(copy.provideEntry(key), findEntry(key));
+        for (int index = tags.getPageCount() - 1; index >= 0; index--) {
+            int pageNumber = tags.getPageNumber(index);
+            long mask = getPageMask(pageNumber);
+            if ((mask & tags.getMask(index)) == 0) {
+                continue;
+            }
+            copy.preparePage(pageNumber);
+            long entry = findEntry(pageNumber);
+            if ((mask & tags.getMask(index)) == mask) {
+                heap.retain(Pages.getPage(entry));
+                Pages.setEntry(copy.findEntry(pageNumber), mask, Pages.getPage(entry));
+            } else {
+                Pages.copyPage(heap, pageNumber, entry, tags.getMask(index), copy.findEntry(pageNumber));
+            }
         }
-        long[] densePages = copy.pages;
-        int[] pageIndexes = IntStream.range(0, densePages.length)
-                .filter(pageIndex -> densePages[pageIndex] != 0)
-                .toArray();
-        copy.sparsePageIndexes = pageIndexes;
-        copy.pages = Arrays.stream(pageIndexes)
-                .mapToLong(pageIndex -> densePages[pageIndex])
-                .toArray();
-        copy.isExclusive = new boolean[0];
         return copy;
     }
 
     void release() {
-        for (long page : pages) {
-            releasePage(page);
+        for (int leafIndex = 0; leafIndex < leaves.length; leafIndex++) {
+            releaseLeaf(leafIndex, leaves[leafIndex]);
         }
     }
 
-    /** Returns the address of an entry for reading, or 0 if its page does not exist. */
-    long findEntry(TagKey key) {
-        int index = key.getIndex();
-        int slot = sparsePageIndexes == null
-                ? index >>> PAGE_BITS
-                : Arrays.binarySearch(sparsePageIndexes, index >>> PAGE_BITS);
-        return slot >= 0 && slot < pages.length && pages[slot] != 0 ? locateEntry(pages[slot], index) : 0;
+    /** Returns a number above that of every page. */
+    int getPageCount() {
+        return leaves.length << LEAF_BITS;
     }
 
-    long getHandle(TagKey key) {
-        long entry = findEntry(key);
-        return entry == 0 ? Blocks.ABSENT : Entries.getHandle(entry);
+    long getPageMask(int pageNumber) {
+        long entry = findEntry(pageNumber);
+        return entry == 0 ? 0 : Pages.getMask(entry);
     }
 
-    /** Returns the Java heap of this directory's arrays. */
-    long getPageTableBytes() {
-        return (long) pages.length * (Long.BYTES + (sparsePageIndexes == null ? 1 : Integer.BYTES));
+    boolean hasTag(int tagId) {
+        return (getPageMask(tagId >>> PAGE_BITS) >>> tagId & 1) != 0;
     }
 
-    /** Returns the bytes of the page table, the pages and their blocks. */
+    /** Returns the lowest ID of a tag from {@code fromId} on, or {@link TagDictionary#NO_TAG}. */
+    int findNextTag(int fromId) {
+        long ignoredMask = (1L << fromId) - 1;
+        for (int pageNumber = fromId >>> PAGE_BITS; pageNumber < getPageCount(); pageNumber++, ignoredMask = 0) {
+            long mask = getPageMask(pageNumber) & ~ignoredMask;
+            if (mask != 0) {
+                return pageNumber << PAGE_BITS | Long.numberOfTrailingZeros(mask);
+            }
+        }
+        return TagDictionary.NO_TAG;
+    }
+
+    /** Returns the address of a slot for reading, or 0 if the tag is absent. */
+    long findSlot(int tagId) {
+        long entry = findEntry(tagId >>> PAGE_BITS);
+        return entry == 0 || (Pages.getMask(entry) >>> tagId & 1) == 0 ? 0 : Pages.locateSlot(entry, tagId);
+    }
+
+    long getHandle(int tagId) {
+        long slot = findSlot(tagId);
+        return slot == 0 ? Blocks.ABSENT : Slots.getHandle(slot);
+    }
+
+    /** Returns the entry of a page for reading, or 0 if its leaf does not exist. */
+    long findEntry(int pageNumber) {
+        int leafIndex = pageNumber >>> LEAF_BITS;
+        return leafIndex < leaves.length && leaves[leafIndex] != 0 ? locateEntry(leaves[leafIndex], pageNumber) : 0;
+    }
+
+    /** Makes the page's leaf writable. Afterwards, and until the next fork, different threads may write different pages. */
+    void preparePage(int pageNumber) {
+        int leafIndex = pageNumber >>> LEAF_BITS;
+        if (leafIndex >= leaves.length) {
+            leaves = Arrays.copyOf(leaves, leafIndex + 1);
+        }
+        if (leaves[leafIndex] == 0 || heap.isShared(leaves[leafIndex])) {
+            copyLeaf(leafIndex);
+        }
+    }
+
+    /** Returns the entry of the tag's page for writing. The page's blocks may still be shared. */
+    long provideEntry(int tagId) {
+        int pageNumber = tagId >>> PAGE_BITS;
+        preparePage(pageNumber);
+        long entry = locateEntry(leaves[pageNumber >>> LEAF_BITS], pageNumber);
+        if (Pages.getPage(entry) != 0 && heap.isShared(Pages.getPage(entry))) {
+            Pages.replacePage(heap, pageNumber, entry);
+        }
+        return entry;
+    }
+
+    /** Loads the slots with overlapping cache misses, and returns a value that keeps the JIT from removing the loads. */
+    int prefetchSlots(int[] tagIds, int count) {
+        int sum = 0;
+        for (int index = 0; index < count; index++) {
+            long slot = findSlot(tagIds[index]);
+            sum += slot == 0 ? 0 : Slots.getAddSeconds(slot);
+        }
+        return sum;
+    }
+
+    /** Returns the Java heap of this directory's array. */
+    long getRootBytes() {
+        return (long) leaves.length * Long.BYTES;
+    }
+
+    /** Returns the bytes of the root, the leaves, the pages and their blocks. */
     long estimateBytes() {
-        long byteCount = getPageTableBytes();
-        for (long page : pages) {
-            for (int index = 0; index < PAGE_ENTRIES && page != 0; index++) {
-                long block = Blocks.getBlock(Entries.getHandle(locateEntry(page, index)));
-                byteCount += Entries.BYTES + (block == 0 ? 0 : heap.getCapacity(block));
+        long byteCount =
+                getRootBytes() + Arrays.stream(leaves).filter(leaf -> leaf != 0).count() * LEAF_BYTES;
+        for (int pageNumber = 0; pageNumber < getPageCount(); pageNumber++) {
+            if (getPageMask(pageNumber) != 0) {
+                long entry = findEntry(pageNumber);
+                byteCount += heap.getCapacity(Pages.getPage(entry));
+                for (long slot = Pages.getPage(entry); slot < Pages.getSlotsEnd(entry); slot += Slots.BYTES) {
+                    long block = Blocks.getBlock(Slots.getHandle(slot));
+                    byteCount += block == 0 ? 0 : heap.getCapacity(block);
+                }
             }
         }
         return byteCount;
     }
 
-    /** Returns the key indexes of the bitsets, in one sequential scan. The directory must be writable. */
-    BitSet findBitsets() {
-        BitSet indexes = new BitSet();
-        for (int index = 0; index < pages.length * PAGE_ENTRIES; index++) {
-            long page = pages[index >>> PAGE_BITS];
-            if (page != 0 && Blocks.getEncoding(Entries.getHandle(locateEntry(page, index))) == Blocks.BITSET) {
-                indexes.set(index);
-            }
-        }
-        return indexes;
-    }
-
-    /** Returns the address of an entry for writing. Its block may still be shared. */
-    long provideEntry(TagKey key) {
-        int index = key.provideIndex();
-        int pageIndex = index >>> PAGE_BITS;
-        if (pageIndex >= pages.length || !isExclusive[pageIndex]) {
-            makeExclusive(pageIndex);
-        }
-        return locateEntry(pages[pageIndex], index);
-    }
-
-    /** Loads the entries with overlapping cache misses, and returns a value that keeps the JIT from removing the loads. */
-    int prefetchEntries(TagKey[] keys, int count) {
-        int sum = 0;
-        for (int index = 0; index < count; index++) {
-            long entry = findEntry(keys[index]);
-            sum += entry == 0 ? 0 : Entries.getTailCount(entry);
-        }
-        return sum;
-    }
-
     /**
-     * Moves the evacuated pages and blocks from the page {@code fromPage} on, until about {@code maxBytes} are copied. Returns the
-     * page to continue with, or 0 at the end.
+     * Moves the evacuated leaves, pages and blocks from the page {@code fromPage} on, until about {@code maxBytes} are copied. Returns
+     * the page to continue with, or 0 at the end.
      */
     int moveEvacuatedBlocks(int fromPage, long maxBytes) {
         TagEditor editor = new TagEditor(heap);
         long movedBytes = 0;
-        for (int pageIndex = fromPage; pageIndex < pages.length; pageIndex++) {
+        for (int pageNumber = fromPage; pageNumber < getPageCount(); pageNumber++) {
             if (movedBytes >= maxBytes) {
-                return pageIndex;
+                return pageNumber;
             }
-            if (heap.isEvacuated(pages[pageIndex])) {
-                copyPage(pageIndex);
-                movedBytes += PAGE_BYTES;
+            if (pageNumber % LEAF_PAGES == 0 && heap.isEvacuated(leaves[pageNumber >>> LEAF_BITS])) {
+                copyLeaf(pageNumber >>> LEAF_BITS);
             }
-            for (int index = 0; index < PAGE_ENTRIES && pages[pageIndex] != 0; index++) {
-                long handle = Entries.getHandle(locateEntry(pages[pageIndex], index));
-                if (heap.isEvacuated(Blocks.getBlock(handle))) {
-                    movedBytes += PAGE_BYTES / PAGE_ENTRIES + Blocks.getByteCount(handle);
-                    makeExclusive(pageIndex);
-                    editor.moveBlock(locateEntry(pages[pageIndex], index));
+            long mask = getPageMask(pageNumber);
+            if (mask != 0 && heap.isEvacuated(Pages.getPage(findEntry(pageNumber)))) {
+                preparePage(pageNumber);
+                Pages.replacePage(heap, pageNumber, findEntry(pageNumber));
+                movedBytes += NativeHeap.getLength(Pages.getPage(findEntry(pageNumber)));
+            }
+            for (long rest = mask; rest != 0; rest &= rest - 1) {
+                int tagId = pageNumber << PAGE_BITS | Long.numberOfTrailingZeros(rest);
+                long block = Blocks.getBlock(getHandle(tagId));
+                movedBytes += VISIT_BYTES;
+                if (block != 0 && heap.isEvacuated(block)) {
+                    movedBytes += heap.getCapacity(block);
+                    long slot = Pages.locateSlot(provideEntry(tagId), tagId);
+                    Slots.setHandle(slot, editor.moveBlock(Slots.getHandle(slot)));
                 }
             }
         }
         return 0;
     }
 
-    /** Returns a copy of {@link #pages} that is indexed by page. */
-    private long[] copyPageTable() {
-        if (sparsePageIndexes == null || pages.length == 0) {
-            return pages.clone();
+    private void copyLeaf(int leafIndex) {
+        long leaf = leaves[leafIndex];
+        long copy = heap.allocate(LEAF_BYTES);
+        if (leaf == 0) {
+            Native.fill(copy, LEAF_BYTES, 0);
+        } else {
+            Native.copy(copy, leaf, LEAF_BYTES);
         }
-        long[] densePages = new long[sparsePageIndexes[pages.length - 1] + 1];
-        for (int slot = 0; slot < pages.length; slot++) {
-            densePages[sparsePageIndexes[slot]] = pages[slot];
+        for (int index = 0; index < LEAF_PAGES; index++) {
+            long page = Pages.getPage(locateEntry(copy, index));
+            if (page != 0) {
+                heap.retain(page);
+            }
         }
-        return densePages;
+        leaves[leafIndex] = copy;
+        releaseLeaf(leafIndex, leaf);
     }
 
-    private void makeExclusive(int pageIndex) {
-        if (pageIndex >= pages.length) {
-            pages = Arrays.copyOf(pages, pageIndex + pageIndex / 4 + 1);
-            isExclusive = Arrays.copyOf(isExclusive, pages.length);
+    private void releaseLeaf(int leafIndex, long leaf) {
+        if (leaf == 0) {
+            return;
         }
-        if (pages[pageIndex] == 0 || heap.isShared(pages[pageIndex])) {
-            copyPage(pageIndex);
-        }
-        isExclusive[pageIndex] = true;
+        heap.release(leaf, _ -> {
+            for (int index = 0; index < LEAF_PAGES; index++) {
+                long entry = locateEntry(leaf, index);
+                if (Pages.getMask(entry) != 0) {
+                    Pages.releasePage(heap, leafIndex << LEAF_BITS | index, Pages.getMask(entry), Pages.getPage(entry));
+                }
+            }
+        });
     }
 
-    private void copyPage(int pageIndex) {
-        long page = pages[pageIndex];
-        long copy = heap.allocate(PAGE_BYTES + Blocks.ALIGNMENT_BYTES);
-        Native.fill(locateEntry(copy, 0), PAGE_BYTES, 0);
-        for (int index = 0; index < PAGE_ENTRIES && page != 0; index++) {
-            copyEntry(locateEntry(copy, index), locateEntry(page, index));
-        }
-        pages[pageIndex] = copy;
-        releasePage(page);
-    }
-
-    private void copyEntry(long target, long source) {
-        // Read once, since a reader may install a block at any time.
-        long handle = Entries.getHandle(source);
-        Native.copy(target, source, Entries.BYTES);
-        Entries.setHandle(target, handle);
-        Blocks.retain(heap, handle);
-    }
-
-    private void releasePage(long page) {
-        if (page != 0) {
-            heap.release(page, this::releaseBlocks);
-        }
-    }
-
-    private void releaseBlocks(long page) {
-        for (int index = 0; index < PAGE_ENTRIES; index++) {
-            Blocks.release(heap, Entries.getHandle(locateEntry(page, index)));
-        }
-    }
-
-    private static long locateEntry(long page, int index) {
-        return Blocks.alignToCacheLine(page) + (long) (index & (PAGE_ENTRIES - 1)) * Entries.BYTES;
+    private static long locateEntry(long leaf, int pageNumber) {
+        return leaf + (long) (pageNumber & (LEAF_PAGES - 1)) * Pages.ENTRY_BYTES;
     }
 }

@@ -2,41 +2,45 @@ package io.orthant.bitmap.storage;
 
 import io.orthant.bitmap.memory.MemoryAccount;
 import io.orthant.bitmap.memory.NativeHeap;
+import io.orthant.bitmap.names.TagDictionary;
 import io.orthant.bitmap.rows.RowSet;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A reusable window on the memory of one tag. Its addresses are valid until {@link #close} or the next {@link #open}, while
- * the version is retained. The members are those of the block and those of the tail. A tile has 65,536 rows.
+ * the version is retained. A tile has 65,536 rows.
  */
 public final class TagView implements AutoCloseable {
-    /** No block. */
+    /** No member. */
     public static final int EMPTY = Blocks.EMPTY;
 
-    /** One bit per row of each tile, aligned to a cache line. Never has a tail. */
+    /** One bit per row of each tile, aligned to a cache line. */
     public static final int BITSET = Blocks.BITSET;
 
-    /** For each tile and for the end, the 32-bit index of its first value; then each tile's sorted 16-bit values. */
+    /**
+     * Sorted 16-bit values for each tile. Those of a tile below {@link #getTileCount} have the indexes from its 32-bit start, at {@link
+     * #getAddress}, to its 32-bit end, at {@link #getEndsAddress}.
+     */
     public static final int LIST = Blocks.LIST;
 
     /** Sorted 32-bit rows. */
     public static final int ROWS = Blocks.ROWS;
 
-    /** Sorted pairs of 32-bit rows, the first and last of each run. Never has a tail. */
+    /** Sorted pairs of 32-bit rows, the first and last of each run. */
     public static final int RUNS = Blocks.RUNS;
 
     /** The Java heap that decoding a cold tag takes for each tile of one part. */
     private static final long LOAD_BYTES_PER_TILE = 6 * Blocks.TILE_BYTES;
 
-    private long entry;
     private long handle = EMPTY;
-    private int tailCount;
+    private long address;
+    private int encoding = EMPTY;
     private boolean wasCold;
 
     /** Not null if this view holds the only reference to its block. */
     private @Nullable NativeHeap owningHeap;
 
-    private @Nullable TagKey ownedKey;
+    private int ownedId = TagDictionary.NO_TAG;
 
     /**
      * Returns whether the tag exists; if not, it reads as empty. A cold tag is loaded, and stays resident if the budget
@@ -50,32 +54,49 @@ public final class TagView implements AutoCloseable {
 
     /** Like the other. The bytes of a cold tag that does not stay resident remain reserved in {@code account}, for the caller to release. */
     public boolean open(RangeVersion version, TagKey key, MemoryAccount account) {
+        return open(version, version.findId(key), account);
+    }
+
+    public boolean open(RangeVersion version, int tagId, MemoryAccount account) {
         close();
         RangeContent content = version.getContent();
-        entry = content.directory.findEntry(key);
-        long found = entry == 0 ? Blocks.ABSENT : Entries.getHandle(entry);
-        wasCold = found == Blocks.COLD;
-        if (found == Blocks.ABSENT) {
+        long slot = content.directory.findSlot(tagId);
+        wasCold = false;
+        if (slot == 0) {
             return false;
         }
-        handle = wasCold ? loadTag(content, key, account) : found;
-        tailCount = Entries.getTailCount(entry);
-        Entries.setAccessed(entry, true);
+        long found = Slots.getHandle(slot);
+        wasCold = Blocks.isCold(found);
+        handle = wasCold ? loadTag(content, tagId, found, account) : found;
+        encoding = Blocks.getEncoding(handle);
+        if (encoding == Blocks.INLINE) {
+            encoding = handle == EMPTY ? EMPTY : ROWS;
+            address = Slots.getInlineAddress(slot, handle);
+        } else {
+            encoding = encoding == Blocks.GAPPED_LIST ? LIST : encoding;
+            address = Blocks.getAddress(handle);
+            Slots.setAccessed(slot, true);
+        }
         return true;
     }
 
     /** Opens the tag of {@code owner}, which must stay open longer. */
     public void shareTag(TagView owner) {
         close();
-        entry = owner.entry;
         handle = owner.handle;
-        tailCount = owner.tailCount;
+        address = owner.address;
+        encoding = owner.encoding;
         wasCold = false;
     }
 
-    /** Returns the tag if it is cold and this view holds its only copy. */
+    /** Returns the tag if it is cold and this view holds its only copy, and otherwise {@link TagDictionary#NO_TAG}. */
+    public int getOwnedId() {
+        return ownedId;
+    }
+
+    /** Like {@link #getOwnedId}, with null for no tag. */
     public @Nullable TagKey findOwnedKey() {
-        return ownedKey;
+        return owningHeap == null ? null : TagKey.of(owningHeap.getTagDictionary(), ownedId);
     }
 
     @Override
@@ -83,10 +104,11 @@ public final class TagView implements AutoCloseable {
         if (owningHeap != null) {
             Blocks.release(owningHeap, handle);
             owningHeap = null;
-            ownedKey = null;
+            ownedId = TagDictionary.NO_TAG;
         }
         handle = EMPTY;
-        tailCount = 0;
+        address = 0;
+        encoding = EMPTY;
     }
 
     /** Returns whether the last {@link #open} had to read the tag from a file. */
@@ -95,43 +117,53 @@ public final class TagView implements AutoCloseable {
     }
 
     public int getEncoding() {
-        return Blocks.getEncoding(handle);
+        return encoding;
     }
 
     public long getAddress() {
-        return Blocks.getAddress(handle);
+        return address;
+    }
+
+    /** Returns the address of the ends of a {@link #LIST}. */
+    public long getEndsAddress() {
+        return Blocks.getEndsAddress(handle);
+    }
+
+    /** Returns whether each tile of a {@link #LIST} starts at the end of the previous one. Otherwise they have gaps and any order. */
+    public boolean isPacked() {
+        return Blocks.getEncoding(handle) != Blocks.GAPPED_LIST;
     }
 
     /** Returns the address of the first value of a {@link #LIST}. */
     public long getValuesAddress() {
-        return Blocks.getBlock(handle) + Blocks.computeBytes(LIST, getTileCount(), 0);
+        return address + Blocks.computeBytes(isPacked() ? LIST : Blocks.GAPPED_LIST, getTileCount(), 0);
     }
 
     public long getByteCount() {
-        return Blocks.getByteCount(handle);
+        return Blocks.getByteCount(handle) + (long) Slots.getInlineCount(handle) * Integer.BYTES;
     }
 
-    /** Later tiles have no member in the block. */
+    /** Later tiles have no member. */
     public int getTileCount() {
         return Blocks.getTileCount(handle);
     }
 
-    /** Returns the number of values, rows or runs in the block, which may be 0. */
+    /** Returns the number of values, rows or runs, which may be 0. */
     public int getCount() {
-        return Blocks.getCount(handle);
+        return Blocks.getCount(handle) + Slots.getInlineCount(handle);
     }
 
-    /** The tail has distinct 32-bit rows in any order. They may repeat members of the block, or lie past its tiles. */
+    /** No tag has a tail. */
     public int getTailCount() {
-        return tailCount;
+        return 0;
     }
 
     public long getTailAddress() {
-        return Entries.getTailAddress(entry);
+        return 0;
     }
 
     public int getTailRow(int index) {
-        return Entries.getTailRow(entry, index);
+        throw new IndexOutOfBoundsException(index);
     }
 
     /** Returns the Java heap that reading a cold tag takes in a range of {@code tileCount} tiles. */
@@ -139,16 +171,16 @@ public final class TagView implements AutoCloseable {
         return LOAD_BYTES_PER_TILE * Math.min(RowSet.PART_TILES, tileCount);
     }
 
-    private long loadTag(RangeContent content, TagKey key, MemoryAccount account) {
+    private long loadTag(RangeContent content, int tagId, long coldHandle, MemoryAccount account) {
         long decodingBytes = computeDecodingBytes(content.dictionary.getRowCount() / Blocks.TILE_ROWS);
         account.reserveBytes(decodingBytes);
-        long loaded = BlockCodec.encode(content.heap, content.readRows(key), account::reserveBytes);
+        long loaded = BlockCodec.encode(content.heap, content.readRows(tagId), account::reserveBytes);
         account.releaseBytes(decodingBytes);
-        if (content.heap.hasRoom() && Entries.tryInstallHandle(entry, loaded)) {
+        if (content.heap.hasRoom() && Slots.tryInstallHandle(content.directory.findSlot(tagId), coldHandle, loaded)) {
             account.releaseBytes(Blocks.getByteCount(loaded));
         } else {
             owningHeap = content.heap;
-            ownedKey = key;
+            ownedId = tagId;
         }
         return loaded;
     }

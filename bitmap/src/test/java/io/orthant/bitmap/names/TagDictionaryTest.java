@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.orthant.bitmap.expression.Expression;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -59,6 +61,22 @@ class TagDictionaryTest {
                             .sum());
         }
         assertThat(dictionary.getEpoch()).isNotEqualTo(firstEpoch);
+    }
+
+    @Test
+    void separatesNamesWithEqualHashes() {
+        SplittableRandom random = new SplittableRandom(1);
+        Map<Integer, String> namesByHash = new HashMap<>();
+        String first = null;
+        String second = "";
+        while (first == null) {
+            second = "tag" + random.nextLong();
+            first = namesByHash.put(NameTable.computeHash(second.getBytes(UTF_8), 0, second.length()), second);
+        }
+        int firstId = retainName(first);
+        assertThat(dictionary.findId(second.getBytes(UTF_8))).isEqualTo(TagDictionary.NO_TAG);
+        assertThat(retainName(second)).isNotEqualTo(firstId);
+        assertThat(dictionary.findId(first.getBytes(UTF_8))).isEqualTo(firstId);
     }
 
     @Test

@@ -11,10 +11,9 @@ import io.orthant.bitmap.ids.IdSet;
 import io.orthant.bitmap.ids.UpdateBatch;
 import io.orthant.bitmap.ids.UpdateBatch.Kind;
 import io.orthant.bitmap.memory.NativeHeap;
+import io.orthant.bitmap.segment.SegmentSource;
 import java.io.IOException;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -50,37 +49,25 @@ class RangeStoreTest {
     }
 
     @Test
-    void offersOneSortTaskAfterManyNewTags() {
-        assertThat(store.takeSortTask()).isNull();
-        for (int index = 0; index < 300; index++) {
-            apply(store, Kind.ADD, "t" + index, 1);
+    void aRightHalfKeepsNoInheritedTagWithoutMembersAfterItsRenumbering() throws IOException {
+        for (int index = 0; index < 5_000; index++) {
+            apply(store, Kind.ADD, "left" + index, 1);
         }
+        apply(store, Kind.ADD, "both", 1, 1 << 20);
+        apply(store, Kind.ADD, "empty");
+        long leftBytes = heap.getUsedBytes();
+        try (RangeStore right = store.splitOff(1 << 16)) {
+            right.disownTags();
+            apply(right, Kind.ADD, "left7");
+            long digest = right.getVersion().computeDigest();
+            Stores.finishCheckpoint(right, right.beginCheckpoint(true), 0);
 
-        store.takeSortTask().run();
-
-        assertThat(store.takeSortTask()).isNull();
-        assertThat(store.getVersion().listTags("t", null, 1_000)).hasSize(300).isSorted();
-    }
-
-    @Test
-    void separatesTagsWithEqualHashes() throws IOException {
-        SplittableRandom random = new SplittableRandom(1);
-        Map<Integer, String> tagsByHash = new HashMap<>();
-        String first = null;
-        String second = "";
-        while (first == null) {
-            second = "tag" + random.nextLong();
-            first = tagsByHash.put(TagKey.of(second).hashCode(), second);
+            assertThat(right.getVersion().listTags("", null, 10)).containsExactly("both", "left7");
+            assertThat(right.getVersion().computeDigest()).isEqualTo(digest);
+            assertThat(heap.getUsedBytes() - leftBytes).isLessThan(20_000);
         }
-        apply(store, Kind.ADD, first, 1);
-        assertThat(store.getVersion().hasTag(second)).isFalse();
-        apply(store, Kind.ADD, second, 2, 3);
-        apply(store, Kind.ADD, second, 4);
-        for (int round = 0; round < 2; round++) {
-            assertThat(count(store.getVersion(), first)).isEqualTo(1);
-            assertThat(count(store.getVersion(), second)).isEqualTo(3);
-            Stores.finishCheckpoint(store, store.beginCheckpoint(true), 0);
-        }
+        Stores.finishCheckpoint(store, store.beginCheckpoint(true), 0);
+        assertThat(store.getVersion().listKeys("")).hasSize(5_002);
     }
 
     @Test
@@ -141,14 +128,25 @@ class RangeStoreTest {
     }
 
     @Test
-    void droppedTagsLeaveNothingToTagsThatReuseTheirIndexes() throws IOException {
+    void droppedTagsLeaveNothingToTagsThatReuseTheirIds() throws IOException {
         for (int round = 0; round < 3; round++) {
             for (int tag = 0; tag < 2_000; tag++) {
                 apply(store, Kind.ADD, "round" + round + ":" + tag, round);
                 apply(store, Kind.DROP, "round" + (round - 1) + ":" + tag);
             }
-            Stores.finishCheckpoint(store, store.beginCheckpoint(false), 0);
-            System.gc();
+            heap.getTagDictionary().maintainNames();
+            // The next round reuses the IDs before a checkpoint has saved the drops.
+            if (round != 1) {
+                SegmentSource source = Stores.finishCheckpoint(
+                        store,
+                        store.beginCheckpoint(false),
+                        SegmentSource.listFiles(store).size());
+                try (RangeStore loaded = source.loadStore(heap, IdInterval.ALL)) {
+                    assertThat(loaded.getVersion().computeDigest())
+                            .isEqualTo(store.getVersion().computeDigest());
+                }
+            }
+            assertThat(heap.getTagDictionary().getNameCount()).isEqualTo(2_002);
             assertThat(store.getVersion().listKeys("")).hasSize(2_000);
             assertThat(count(store.getVersion(), "ANY(round*)")).isEqualTo(1);
         }

@@ -17,7 +17,6 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Tests the result of {@link RangeVersion#retainTags}, in a range with many other tags and their unsaved edits. */
 class RetainedTagsTest {
@@ -72,7 +71,7 @@ class RetainedTagsTest {
                 .hasSize(11_111)
                 .allMatch(tag -> tag.startsWith("other1"));
         assertThat(count(retained, "ANY(other1*)")).isEqualTo(2);
-        assertThat(measureOwnBytes(retained)).isLessThan(20_000);
+        assertThat(measureOwnBytes(retained)).isLessThan(2_000);
     }
 
     @Test
@@ -80,11 +79,9 @@ class RetainedTagsTest {
         versions.add(store.getVersion().retainTags(new TagSet(List.of(), List.of("other2", "other3"))));
 
         apply(store, Kind.ADD, "unrelated", 1);
-        // Sorts the store's keys into a new array.
         store.getVersion().hasTagWithPrefix("unrelated");
 
-        // The 2,222 retained keys take 9 KB, and all keys 80 KB.
-        assertThat(measureOwnBytes(versions.getLast())).isLessThan(40_000);
+        assertThat(measureOwnBytes(versions.getLast())).isLessThan(2_000);
     }
 
     @Test
@@ -93,9 +90,8 @@ class RetainedTagsTest {
     }
 
     @Test
-    @ExpectedToFail(value = "a fork with over half of the keys holds all keys", withExceptions = AssertionError.class)
     void forksShareTheKeysOfAPrefixWithMostTagsDespiteNewTags() {
-        assertThat(measureSecondForkBytes("other1")).isLessThan(20_000);
+        assertThat(measureSecondForkBytes("other1")).isLessThan(2_000);
     }
 
     @Test
@@ -136,7 +132,7 @@ class RetainedTagsTest {
 
         Stores.finishCheckpoint(store, store.beginCheckpoint(false), 0);
 
-        assertThat(measureOwnBytes(retained)).isGreaterThan(20_000 * Long.BYTES);
+        assertThat(measureOwnBytes(retained)).isGreaterThan(4_096);
         assertThat(count(retained, "audience")).isEqualTo(MEMBER_COUNT + 2);
     }
 

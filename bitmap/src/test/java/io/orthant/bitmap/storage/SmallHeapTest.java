@@ -175,7 +175,7 @@ class SmallHeapTest {
 
     private static void checkMembers(RangeStore store, BitSet expected) {
         BitSet members = new BitSet(expected.size());
-        for (IdSet part : store.getVersion().getContent().readRows(TagKey.of("t"))) {
+        for (IdSet part : store.getVersion().readRows(TagKey.of("t"))) {
             store.getVersion().getDictionary().toIds(part).forEach(id -> members.set((int) id));
         }
         assertThat(members.equals(expected)).isTrue();

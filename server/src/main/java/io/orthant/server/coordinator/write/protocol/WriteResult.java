@@ -1,7 +1,7 @@
 package io.orthant.server.coordinator.write.protocol;
 
 import io.orthant.bitmap.IdInterval;
-import io.orthant.bitmap.storage.TagNameUsage;
+import io.orthant.bitmap.names.TagDictionary;
 import io.orthant.client.ErrorCode;
 import io.orthant.client.FailedRange;
 import io.orthant.client.OrthantException;
@@ -92,9 +92,9 @@ public record WriteResult(long count, List<byte[]> payloads, boolean hasAcknowle
         if (hasCause(Cause.TAG_LIMIT)) {
             return new OrthantException(
                     ErrorCode.LIMIT_EXCEEDED,
-                    "too many tags: their names may take a sixth of a node's heap, at " + TagNameUsage.OVERHEAD_BYTES
-                            + " bytes each plus their length, and another sixth at " + TagNameUsage.REFERENCE_BYTES
-                            + " bytes per tag and range; drop tags, write only to existing ones, or raise the heap."
+                    "too many tags: their names may take a sixth of a node's heap, at "
+                            + TagDictionary.NAME_OVERHEAD_BYTES
+                            + " bytes each plus their length; drop tags, write only to existing ones, or raise the heap."
                             + " While a replace runs, a removal from one of its tags needs a name too."
                             + " Refused for IDs " + location,
                     failedRanges);

@@ -1,0 +1,318 @@
+package io.orthant.bitmap.storage;
+
+import static io.orthant.bitmap.names.TagDictionary.PAGE_BITS;
+
+import io.orthant.bitmap.ids.IdSet;
+import io.orthant.bitmap.ids.UpdateBatch;
+import io.orthant.bitmap.kernel.Memory;
+import io.orthant.bitmap.memory.Native;
+import io.orthant.bitmap.memory.NativeHeap;
+import io.orthant.bitmap.names.TagDictionary;
+import io.orthant.bitmap.rows.RowSet;
+import java.util.function.Supplier;
+
+/**
+ * Changes the tags of unshared content, and records each change for {@link RangeContent#appendEdits}. One thread at a time may use a
+ * writer. Several writers may work at once on different pages that {@link TagDirectory#preparePage} has prepared. An ID that may create
+ * a tag must come from an open {@link TagDictionary.Pin}.
+ */
+final class PageWriter {
+    /** A larger update loads a cold tag, since the logs would take 16 bytes for each row of a compressed chunk. */
+    static final int MAX_COLD_EDIT_COUNT = 8192;
+
+    /** For more rows, one pass over the tag can be faster than editing it row by row. */
+    private static final int MAX_SINGLE_EDIT_COUNT = 32;
+
+    /** An update is recorded without its rows if saving the tag whole takes at most this many bytes per updated row. */
+    private static final int MAX_REWRITE_BYTES_PER_EDIT = 64;
+
+    final EditBatch.Builder edits = new EditBatch.Builder();
+
+    /** The added minus the removed pairs of {@link #edits}; for a bulk update, whether or not they changed anything. */
+    long addedPairCount;
+
+    /** Whether {@link #edits} drop a tag other than a staged copy. */
+    boolean hasDrops;
+
+    /** Whether a tag of {@link #edits} must be saved whole. */
+    boolean hasRewrites;
+
+    private final RangeContent content;
+    private final TagDirectory directory;
+    private final NativeHeap heap;
+    private final TagEditor editor;
+    private final EditPrefetcher prefetcher = new EditPrefetcher();
+
+    // The open tag, the entry of its writable page, and its slot.
+    private int tagId;
+    private long entry;
+    private long slot;
+
+    PageWriter(RangeContent content) {
+        this.content = content;
+        directory = content.directory;
+        heap = content.heap;
+        editor = new TagEditor(heap);
+    }
+
+    /** Applies the edits {@code [fromIndex, toIndex)}. */
+    void applyEdits(SortedEdits sorted, int fromIndex, int toIndex) {
+        edits.reserveEdits(toIndex - fromIndex);
+        int[] tagIds = sorted.tagIds();
+        for (int index = fromIndex, prefetchedIndex = fromIndex; index < toIndex; ) {
+            if (index >= prefetchedIndex) {
+                prefetchedIndex = prefetcher.loadEdits(directory, sorted, index, toIndex);
+            }
+            int endIndex = index + 1;
+            while (endIndex < toIndex && tagIds[endIndex] == tagIds[index]) {
+                endIndex++;
+            }
+            applyTagEdits(sorted, index, endIndex);
+            index = endIndex;
+        }
+    }
+
+    /** An add creates the tag, even without rows. {@code rows} returns a rewound cursor each time. */
+    void editTag(int editedId, Supplier<IdSet.Cursor> rows, boolean isAdd) {
+        if (!isAdd && !directory.hasTag(editedId)) {
+            return;
+        }
+        long rowCount = 0;
+        int tileCount = 0;
+        for (IdSet.Cursor tile = rows.get(); tile.next(); ) {
+            rowCount += tile.getCardinality();
+            tileCount = (int) tile.getChunkIndex() + 1;
+        }
+        int oldEditCount = edits.getEditCount();
+        openTag(editedId);
+        if (rowCount > MAX_COLD_EDIT_COUNT) {
+            loadTag();
+        }
+        long handle = Slots.getHandle(slot);
+        // Counts that follow the edits would start over after each replacement of the known users.
+        int maxSingleCount = tagId == TagDictionary.KNOWN_USERS ? MAX_COLD_EDIT_COUNT : MAX_SINGLE_EDIT_COUNT;
+        if (rowCount > maxSingleCount
+                && !Blocks.isCold(handle)
+                && rowCount * MAX_REWRITE_BYTES_PER_EDIT >= Blocks.getByteCount(handle)) {
+            mergeRows(rows.get(), rowCount, tileCount, isAdd);
+        } else {
+            for (IdSet.Cursor tile = rows.get(); tile.next(); ) {
+                tile.forEachId(row -> editRow((int) row, isAdd));
+            }
+        }
+        if (isAdd) {
+            setAddSeconds(oldEditCount);
+        }
+    }
+
+    /** {@code rows} may read the tag that they replace. */
+    void replaceTag(int replacedId, RowSet rows) {
+        openTag(replacedId);
+        setRows(rows);
+        finishReplacement();
+    }
+
+    /** Replaces a tag with the members of another one, and shares their block. */
+    void copyTag(int sourceId, int targetId) {
+        long handle = directory.getHandle(sourceId);
+        if (Blocks.getBlock(handle) == 0) {
+            replaceTag(targetId, content.readRows(sourceId));
+        } else {
+            Blocks.retain(heap, handle);
+            openTag(targetId);
+            setBlock(handle);
+            finishReplacement();
+        }
+    }
+
+    void dropTag(int droppedId) {
+        if (directory.hasTag(droppedId)) {
+            byte[] name = content.names.getName(droppedId);
+            openTag(droppedId);
+            setBlock(Blocks.EMPTY);
+            Pages.removeSlot(heap, entry, tagId);
+            content.names.releaseIds(tagId >>> PAGE_BITS, 1L << tagId);
+            edits.appendDrop(tagId, name);
+            hasDrops |= !TagDictionary.isInternal(name);
+        }
+    }
+
+    /** Applies an update in rows that names a tag to {@code updatedId}, and leaves the known users as they are. */
+    void applyUpdate(int updatedId, UpdateBatch.Kind kind, Supplier<IdSet.Cursor> rows) {
+        switch (kind) {
+            case ADD, REMOVE -> editTag(updatedId, rows, kind == UpdateBatch.Kind.ADD);
+            case CLEAR -> replaceTag(updatedId, RowSet.EMPTY);
+            case DROP -> dropTag(updatedId);
+            default -> {}
+        }
+    }
+
+    /** Adds a saved tag, without recording a change. It takes over the reference to {@code handle}, which must not be inline. */
+    void restoreTag(int restoredId, long handle, int addSeconds) {
+        createTag(restoredId);
+        setBlock(handle);
+        Slots.setAddSeconds(slot, addSeconds);
+    }
+
+    /** Like the other, for a tag with {@code rows}. */
+    void restoreTag(int restoredId, RowSet rows, int addSeconds) {
+        createTag(restoredId);
+        setRows(rows);
+        Slots.setAddSeconds(slot, addSeconds);
+    }
+
+    private void applyTagEdits(SortedEdits sorted, int fromIndex, int toIndex) {
+        byte[] kinds = sorted.kinds();
+        boolean hasAdd = false;
+        for (int index = fromIndex; index < toIndex && !hasAdd; index++) {
+            hasAdd = kinds[index] != SortedEdits.REMOVE;
+        }
+        if (!hasAdd && !directory.hasTag(sorted.tagIds()[fromIndex])) {
+            return;
+        }
+        int oldEditCount = edits.getEditCount();
+        openTag(sorted.tagIds()[fromIndex]);
+        for (int index = fromIndex; index < toIndex; index++) {
+            switch (kinds[index]) {
+                case SortedEdits.ADD, SortedEdits.REMOVE ->
+                    editRow(sorted.rows()[index], kinds[index] == SortedEdits.ADD);
+                case SortedEdits.STAMP -> {}
+                default ->
+                    throw new IllegalArgumentException("edit " + index + " has the unknown kind " + kinds[index]);
+            }
+        }
+        if (hasAdd) {
+            setAddSeconds(oldEditCount);
+        }
+    }
+
+    /** Makes a tag writable, and creates it if it is absent. */
+    private void openTag(int openedId) {
+        if (directory.hasTag(openedId)) {
+            tagId = openedId;
+            entry = directory.provideEntry(tagId);
+            slot = Pages.locateSlot(entry, tagId);
+        } else {
+            createTag(openedId);
+            recordRewrite(EditKind.CREATED);
+        }
+        Slots.setCheckpointNumber(slot, content.log.getCheckpointNumber());
+    }
+
+    private void createTag(int createdId) {
+        tagId = createdId;
+        entry = directory.provideEntry(tagId);
+        slot = Pages.insertSlot(heap, entry, tagId);
+        content.names.retainIds(tagId >>> PAGE_BITS, 1L << tagId);
+    }
+
+    private void loadTag() {
+        if (Blocks.isCold(Slots.getHandle(slot))) {
+            setRows(content.readRows(tagId));
+        }
+    }
+
+    /** A checkpoint saves the time only of a tag with a recorded change, so there must be one after the first {@code oldEditCount}. */
+    private void setAddSeconds(int oldEditCount) {
+        if (Slots.getAddSeconds(slot) != content.clockSeconds) {
+            Slots.setAddSeconds(slot, content.clockSeconds);
+            if (edits.getEditCount() == oldEditCount) {
+                edits.appendEdit(EditKind.TOUCHED, tagId, 0);
+            }
+        }
+    }
+
+    private void finishReplacement() {
+        Slots.setAddSeconds(slot, content.clockSeconds);
+        recordRewrite(EditKind.REPLACED);
+    }
+
+    private void recordRewrite(EditKind kind) {
+        edits.appendEdit(kind, tagId, 0);
+        hasRewrites = true;
+    }
+
+    private void editRow(int row, boolean isAdd) {
+        long handle = Slots.getHandle(slot);
+        EditKind kind = isAdd ? EditKind.ADD : EditKind.REMOVE;
+        if (Blocks.isCold(handle)) {
+            Slots.setHandle(slot, content.coldLog.appendEdit(handle, isAdd ? row : ~row));
+            kind = isAdd ? EditKind.UNCHECKED_ADD : EditKind.UNCHECKED_REMOVE;
+        } else if (Blocks.getEncoding(handle) == Blocks.INLINE) {
+            if (!tryEditInlineRows(handle, row, isAdd)) {
+                return;
+            }
+        } else if (Blocks.containsRow(handle, row) != isAdd) {
+            Slots.setHandle(slot, editor.editRow(handle, row, isAdd));
+        } else {
+            return;
+        }
+        edits.appendEdit(kind, tagId, row);
+        addedPairCount += isAdd ? 1 : -1;
+    }
+
+    /** Returns whether the edit changes the members. */
+    private boolean tryEditInlineRows(long handle, int row, boolean isAdd) {
+        int count = Slots.getInlineCount(handle);
+        long rows = Slots.getInlineAddress(slot, handle);
+        int index = Blocks.searchRows(rows, count, 1, row);
+        if ((index >= 0) == isAdd) {
+            return false;
+        }
+        if (!isAdd) {
+            long address = rows + (long) index * Integer.BYTES;
+            Native.copy(address, address + Integer.BYTES, (long) (count - index - 1) * Integer.BYTES);
+            rows = resizeInlineRows(count - 1);
+            Slots.setInlineRows(slot, rows, count - 1);
+        } else if (count < Slots.MAX_INLINE_COUNT) {
+            rows = resizeInlineRows(count + 1);
+            long address = rows + (long) ~index * Integer.BYTES;
+            Native.copy(address + Integer.BYTES, address, (long) (count - ~index) * Integer.BYTES);
+            Native.putInt(address, row);
+            Slots.setInlineRows(slot, rows, count + 1);
+        } else {
+            setRows(Slots.readRows(slot).unite(RowSet.of(IdSet.of(row))));
+        }
+        return true;
+    }
+
+    private void mergeRows(IdSet.Cursor rows, long rowCount, int tileCount, boolean isAdd) {
+        long handle = Slots.getHandle(slot);
+        if (Blocks.getEncoding(handle) == Blocks.INLINE) {
+            RowSet members = Slots.readRows(slot);
+            setRows(isAdd ? members.unite(RowSet.of(rows)) : members.subtract(RowSet.of(rows)));
+        } else {
+            Slots.setHandle(slot, editor.mergeRows(handle, rows, rowCount, tileCount, isAdd));
+        }
+        addedPairCount += isAdd ? rowCount : -rowCount;
+        recordRewrite(EditKind.REPLACED);
+    }
+
+    private void setRows(RowSet source) {
+        RowSet rows = source.cacheSinglePart();
+        if (rows.countRows(Slots.MAX_INLINE_COUNT) > Slots.MAX_INLINE_COUNT) {
+            setBlock(BlockCodec.encode(heap, rows));
+            return;
+        }
+        long[] inlineRows = rows.collectRows().toArray();
+        Blocks.release(heap, Slots.getHandle(slot));
+        long address = resizeInlineRows(inlineRows.length);
+        for (int index = 0; index < inlineRows.length; index++) {
+            Memory.putInt(address, index, (int) inlineRows[index]);
+        }
+        Slots.setInlineRows(slot, address, inlineRows.length);
+    }
+
+    /** Takes over the reference to {@code handle}, which has no inline rows. */
+    private void setBlock(long handle) {
+        Blocks.release(heap, Slots.getHandle(slot));
+        resizeInlineRows(0);
+        Slots.setHandle(slot, handle);
+    }
+
+    private long resizeInlineRows(int count) {
+        long rows = Pages.resizeInlineRows(heap, entry, tagId, count);
+        slot = Pages.locateSlot(entry, tagId);
+        return rows;
+    }
+}

@@ -1,0 +1,81 @@
+package io.orthant.bitmap.storage;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
+
+/** The changes in an {@link EditLog}, grouped by tag. It takes 4 bytes for each edit, and for each ID up to the highest changed one. */
+final class UnsavedEdits {
+    /** The names of all dropped tags. They may repeat, and exist again. */
+    final List<byte[]> droppedNames = new ArrayList<>();
+
+    private final BitSet changedIds = new BitSet();
+    private final BitSet rewrittenIds = new BitSet();
+    private final int[] edits;
+
+    /** For each ID, the index after its last edit. */
+    private int[] endIndexes = {};
+
+    /** Collects the changes of the tags that are {@code isSelected}. */
+    UnsavedEdits(EditLog log, IntPredicate isSelected) {
+        List<EditBatch> batches = log.listBatches();
+        batches.forEach(batch -> countEdits(batch, isSelected));
+        int editCount = 0;
+        for (int tagId = 0; tagId < endIndexes.length; tagId++) {
+            int count = rewrittenIds.get(tagId) ? 0 : endIndexes[tagId];
+            endIndexes[tagId] = editCount;
+            editCount += count;
+        }
+        edits = new int[editCount];
+        batches.forEach(this::copyEdits);
+    }
+
+    boolean isChanged(int tagId) {
+        return changedIds.get(tagId);
+    }
+
+    /** Returns a tag's edits as in {@link EditSequence}, or null if they do not describe all of its changes. */
+    int @Nullable [] findEdits(int tagId) {
+        if (!isChanged(tagId)) {
+            return new int[0];
+        }
+        return rewrittenIds.get(tagId)
+                ? null
+                : Arrays.copyOfRange(edits, tagId == 0 ? 0 : endIndexes[tagId - 1], endIndexes[tagId]);
+    }
+
+    private void countEdits(EditBatch batch, IntPredicate isSelected) {
+        droppedNames.addAll(batch.droppedNames);
+        for (int index = 0; index < batch.getEditCount(); index++) {
+            int tagId = batch.getTagId(index);
+            if (isSelected.test(tagId)) {
+                if (tagId >= endIndexes.length) {
+                    endIndexes =
+                            Arrays.copyOf(endIndexes, Math.max(tagId + 1, endIndexes.length + endIndexes.length / 4));
+                }
+                changedIds.set(tagId);
+                switch (batch.getKind(index)) {
+                    case ADD, REMOVE, UNCHECKED_ADD, UNCHECKED_REMOVE -> endIndexes[tagId]++;
+                    case VALUE, CREATED, REPLACED, DROPPED -> rewrittenIds.set(tagId);
+                    case TOUCHED -> {}
+                }
+            }
+        }
+    }
+
+    private void copyEdits(EditBatch batch) {
+        for (int index = 0; index < batch.getEditCount(); index++) {
+            int tagId = batch.getTagId(index);
+            if (changedIds.get(tagId) && !rewrittenIds.get(tagId)) {
+                switch (batch.getKind(index)) {
+                    case ADD, UNCHECKED_ADD -> edits[endIndexes[tagId]++] = batch.getRow(index);
+                    case REMOVE, UNCHECKED_REMOVE -> edits[endIndexes[tagId]++] = ~batch.getRow(index);
+                    default -> {}
+                }
+            }
+        }
+    }
+}
