@@ -196,7 +196,7 @@ public final class BackupCoordinator {
                         tasks.runTask(node.nodeId(), name, new LocateTask(file))
                                 .completeOnTimeout(
                                         new TaskStatus(0, State.INTERRUPTED, null, "its file system is stalled"),
-                                        TaskClient.SILENCE_NANOS,
+                                        TaskClient.PEER_TIMEOUT_NANOS,
                                         TimeUnit.NANOSECONDS));
             }
         }

@@ -218,8 +218,8 @@ final class BackupWorker {
     }
 
     private void scheduleExpiry(Execution execution) {
-        environment.loop().schedule(TaskClient.SILENCE_NANOS, () -> {
-            if (environment.loop().getNanoTime() - execution.requestedNanos < TaskClient.SILENCE_NANOS) {
+        environment.loop().schedule(TaskClient.PEER_TIMEOUT_NANOS, () -> {
+            if (environment.loop().getNanoTime() - execution.requestedNanos < TaskClient.PEER_TIMEOUT_NANOS) {
                 scheduleExpiry(execution);
             } else {
                 execution.isAbandoned = true;

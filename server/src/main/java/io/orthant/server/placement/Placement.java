@@ -17,6 +17,7 @@ import io.orthant.server.placement.cluster.PlacementMessages.AdminRequest;
 import io.orthant.server.placement.cluster.PlacementMessages.NodeReport;
 import io.orthant.server.placement.cluster.PlacementMessages.RangeReport;
 import io.orthant.server.placement.cluster.PlacementMessages.RelayedMessage;
+import io.orthant.server.placement.cluster.PlacementMessages.Scope;
 import io.orthant.server.placement.cluster.PlacementMessages.SplitRefusal;
 import io.orthant.server.placement.cluster.PlacementMessages.SurveyReply;
 import io.orthant.server.placement.cluster.PlacementMessages.SurveyRequest;
@@ -25,6 +26,7 @@ import io.orthant.server.placement.cluster.RangeInfo;
 import io.orthant.server.placement.cluster.Release;
 import io.orthant.server.placement.cluster.Route;
 import io.orthant.server.placement.controller.Controller;
+import io.orthant.server.placement.directory.ClusterRoles;
 import io.orthant.server.placement.directory.Directory;
 import io.orthant.server.placement.directory.DirectoryRecovery;
 import io.orthant.server.placement.directory.DirectoryStore;
@@ -88,8 +90,9 @@ public final class Placement {
         store = new DirectoryStore(environment, directory);
         membership = new Membership(environment, transport, replicas, directory, store, options.seedAddresses());
         monitor = new ReplicaMonitor(environment, replicas, directory, membership);
-        sync = new DirectorySync(environment, transport, directory, membership, monitor::reportLedRanges);
-        surveyor = new RangeSurveyor(environment, transport, directory, sync);
+        ClusterRoles roles = new ClusterRoles(directory);
+        sync = new DirectorySync(environment, transport, directory, roles, membership, monitor::reportLedRanges);
+        surveyor = new RangeSurveyor(environment, transport, directory, roles, sync);
         linkSurveyor = new LinkSurveyor(environment, transport);
         view = new DirectoryView(
                 directory,
@@ -97,7 +100,7 @@ public final class Placement {
                 () -> membership.hasJoined() && replicas.hasCaughtUp(),
                 membership::getClusterId,
                 () -> CompletableFuture.supplyAsync(monitor::listRangesWithoutVote, environment.loop()));
-        exchange = new MetadataExchange(environment, transport, directory, store, sync);
+        exchange = new MetadataExchange(environment, transport, directory, roles, store, sync);
         admin = new AdminClient(
                 environment,
                 transport,
@@ -116,16 +119,13 @@ public final class Placement {
         monitor.start();
         sync.start();
         surveyor.start();
+        linkSurveyor.start();
         exchange.start(() -> findController() != null);
         admin.start();
         new DirectiveExecutor(environment, transport, replicas, directory, sync).start();
         transport.register(NodeReport.class, this::handleReport);
         transport.register(AdminRequest.class, this::handleCommand);
         transport.register(SurveyRequest.class, this::handleSurvey);
-        transport.register(SurveyReply.class, (senderNodeId, reply) -> {
-            surveyor.handleReply(senderNodeId, reply);
-            linkSurveyor.handleReply(senderNodeId, reply);
-        });
         transport.register(RelayedMessage.class, this::handleRelayedMessage);
         transport.register(SplitRefusal.class, (_, refusal) -> {
             Controller current = findController();
@@ -238,9 +238,9 @@ public final class Placement {
 
     private void handleSurvey(String senderNodeId, SurveyRequest request) {
         Controller current = findController();
-        if (request.peerNodeIds() != null) {
-            linkSurveyor.handleRequest(senderNodeId, request.surveyId(), request.peerNodeIds());
-        } else if (!request.isForController()) {
+        if (request.scope() == Scope.ALL_MEMBERS) {
+            surveyor.handleHubRequest(senderNodeId, request);
+        } else if (request.scope() == Scope.RECEIVER) {
             if (current != null) {
                 // No node reports a range during a leadership transfer, and the sender's route may predate a finished
                 // command.
@@ -248,10 +248,12 @@ public final class Placement {
             }
             List<RangeInfo> ranges =
                     monitor.reportLedRanges().stream().map(RangeReport::range).toList();
-            transport.send(senderNodeId, Lane.INTERACTIVE, new SurveyReply(request.surveyId(), ranges, null));
+            transport.send(senderNodeId, Lane.INTERACTIVE, new SurveyReply(request.surveyId(), ranges, List.of()));
         } else if (current != null && current.hasHeardFromAll()) {
             transport.send(
-                    senderNodeId, Lane.INTERACTIVE, new SurveyReply(request.surveyId(), current.listRanges(), null));
+                    senderNodeId,
+                    Lane.INTERACTIVE,
+                    new SurveyReply(request.surveyId(), current.listRanges(), List.of()));
         }
     }
 }

@@ -10,6 +10,7 @@ import io.orthant.server.placement.cluster.PlacementMessages.DirectoryRequest;
 import io.orthant.server.placement.cluster.PlacementMessages.DuplicateNodeNotice;
 import io.orthant.server.placement.cluster.PlacementMessages.MemberRecord;
 import io.orthant.server.placement.cluster.Release;
+import io.orthant.server.placement.directory.ClusterRoles;
 import io.orthant.server.placement.directory.Directory;
 import io.orthant.server.placement.directory.DirectoryStore;
 import io.orthant.server.placement.membership.DuplicateGuard;
@@ -104,7 +105,7 @@ class DuplicateGuardTest {
                 directory,
                 new DirectoryStore(environment, directory),
                 List.of());
-        new DirectorySync(environment, transport, directory, membership, List::of).start();
+        new DirectorySync(environment, transport, directory, new ClusterRoles(directory), membership, List::of).start();
         mergeRecord(OTHER_ADDRESS, 5);
         directory.refreshOwnRecord();
         transport.send("n0", Lane.INTERACTIVE, new DirectoryRequest(Cursor.NONE, 0));

@@ -20,12 +20,12 @@ import io.orthant.server.placement.directory.Directory;
 import io.orthant.server.placement.membership.Membership;
 import io.orthant.server.placement.policy.ImportGrid;
 import io.orthant.server.replica.range.RangeDescriptor;
+import io.orthant.server.rpc.Backoff;
+import io.orthant.server.rpc.RpcCaller;
 import io.orthant.server.runtime.Environment;
 import io.orthant.server.transport.Transport;
 import java.time.Duration;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -36,6 +36,9 @@ import org.jspecify.annotations.Nullable;
 public final class AdminClient implements ClusterAdmin {
     /** Also tells the controller that the caller still waits. */
     public static final long RESEND_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+
+    /** An effectively infinite timeout must not overflow a deadline. */
+    private static final long MAX_TIMEOUT_NANOS = TimeUnit.DAYS.toNanos(365);
 
     private static final int MAX_PENDING_COMMANDS = 1024;
     private static final int MAX_METADATA_CHARACTERS = 16_384;
@@ -50,7 +53,6 @@ public final class AdminClient implements ClusterAdmin {
     private static final AdminCommand READ_COMMAND = new AdminCommand.CompareAndSetMetadata("", null, null);
 
     private final Environment environment;
-    private final Transport transport;
     private final Directory directory;
     private final Membership membership;
     private final DirectorySync sync;
@@ -58,7 +60,7 @@ public final class AdminClient implements ClusterAdmin {
     private final LinkSurveyor linkSurveyor;
     private final MetadataExchange exchange;
     private final Runnable onFounded;
-    private final Map<Long, CompletableFuture<AdminReply>> resultsByRequestId = new HashMap<>();
+    private final RpcCaller<AdminReply> caller;
 
     public AdminClient(
             Environment environment,
@@ -72,7 +74,7 @@ public final class AdminClient implements ClusterAdmin {
             Runnable onFounded) {
         this.onFounded = onFounded;
         this.environment = environment;
-        this.transport = transport;
+        caller = new RpcCaller<>(environment, transport, AdminReply.class, AdminReply::requestId);
         this.directory = directory;
         this.membership = membership;
         this.sync = sync;
@@ -82,7 +84,7 @@ public final class AdminClient implements ClusterAdmin {
     }
 
     public void start() {
-        transport.register(AdminReply.class, (sender, reply) -> handleReply(reply));
+        caller.start(reply -> directory.mergeDelta(reply.delta()));
     }
 
     @Override
@@ -294,39 +296,34 @@ public final class AdminClient implements ClusterAdmin {
 
     private CompletableFuture<AdminReply> sendRequest(
             AdminCommand command, @Nullable Long fencingToken, long startNanos, Duration timeout) {
-        if (resultsByRequestId.size() >= MAX_PENDING_COMMANDS) {
+        if (caller.getCallCount() >= MAX_PENDING_COMMANDS) {
             throw new OrthantException(
                     ErrorCode.OVERLOADED, MAX_PENDING_COMMANDS + " admin operations are in progress");
         }
-        long requestId = environment.random().nextLong();
-        CompletableFuture<AdminReply> result = new CompletableFuture<>();
-        resultsByRequestId.put(requestId, result);
-        resendCommand(requestId, command, fencingToken, startNanos, timeout);
-        return result;
-    }
-
-    private void resendCommand(
-            long requestId, AdminCommand command, @Nullable Long fencingToken, long startNanos, Duration timeout) {
-        CompletableFuture<AdminReply> result = resultsByRequestId.get(requestId);
-        if (result == null) {
-            return;
-        }
-        // An import must not wait for a controller that has failed meanwhile (I7).
-        boolean isAbandoned = command instanceof AdminCommand.PrepareImport
-                && !sync.hasControllerAnsweredWithin(IMPORT_SILENT_PERIOD_COUNT);
-        if (isAbandoned
-                || Duration.ofNanos(environment.loop().getNanoTime() - startNanos)
-                                .compareTo(timeout)
-                        >= 0) {
-            resultsByRequestId.remove(requestId);
-            result.completeExceptionally(new OrthantException(ErrorCode.TIMEOUT, describeTimeout(command, timeout)));
-            return;
-        }
-        sync.sendToController(
-                new AdminRequest(requestId, command, directory.getMetadata().version(), fencingToken));
-        environment
-                .loop()
-                .schedule(RESEND_NANOS, () -> resendCommand(requestId, command, fencingToken, startNanos, timeout));
+        long remainingNanos =
+                TimeUnit.NANOSECONDS.convert(timeout) - (environment.loop().getNanoTime() - startNanos);
+        RpcCaller<AdminReply>.Call call = caller.startCall(Math.clamp(remainingNanos, 0, MAX_TIMEOUT_NANOS));
+        call.setReplyHandler((_, _) -> call.finish());
+        call.repeatAttempts(Backoff.ofPeriod(RESEND_NANOS), (requestId, _) -> {
+            // An import must not wait for a controller that has failed meanwhile (I7).
+            boolean isAbandoned = command instanceof AdminCommand.PrepareImport
+                    && !sync.hasControllerAnsweredWithin(IMPORT_SILENT_PERIOD_COUNT);
+            if (isAbandoned || remainingNanos <= 0) {
+                call.finish();
+            } else {
+                sync.sendToController(new AdminRequest(
+                        requestId, command, directory.getMetadata().version(), fencingToken));
+            }
+        });
+        return call.getResult().thenApply(_ -> {
+            AdminReply reply = call.getReplies().values().stream()
+                    .findFirst()
+                    .orElseThrow(() -> new OrthantException(ErrorCode.TIMEOUT, describeTimeout(command, timeout)));
+            if (reply.errorCode() != null) {
+                throw new OrthantException(reply.errorCode(), reply.detail());
+            }
+            return reply;
+        });
     }
 
     private String describeTimeout(AdminCommand command, Duration timeout) {
@@ -338,16 +335,6 @@ public final class AdminClient implements ClusterAdmin {
             cause = "the placement controller is unreachable, and " + cause;
         }
         return "the operation did not finish within " + timeout.toMillis() + " ms: " + cause;
-    }
-
-    private void handleReply(AdminReply reply) {
-        directory.mergeDelta(reply.delta());
-        CompletableFuture<AdminReply> result = resultsByRequestId.remove(reply.requestId());
-        if (result != null && reply.errorCode() != null) {
-            result.completeExceptionally(new OrthantException(reply.errorCode(), reply.detail()));
-        } else if (result != null) {
-            result.complete(reply);
-        }
     }
 
     private <T> CompletableFuture<T> runAsMember(Supplier<CompletableFuture<T>> operation) {

@@ -1,13 +1,13 @@
 package io.orthant.server.placement.admin;
 
-import io.orthant.server.placement.cluster.PlacementMessages.SurveyReply;
-import io.orthant.server.placement.cluster.PlacementMessages.SurveyRequest;
+import io.orthant.server.placement.cluster.PlacementMessages.LinkReply;
+import io.orthant.server.placement.cluster.PlacementMessages.LinkRequest;
+import io.orthant.server.rpc.Backoff;
+import io.orthant.server.rpc.RpcCaller;
 import io.orthant.server.runtime.Environment;
 import io.orthant.server.transport.Transport;
 import io.orthant.server.transport.Transport.Lane;
 import java.util.Collection;
-import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -24,34 +24,29 @@ public final class LinkSurveyor {
     private static final long SURVEY_TIMEOUT_NANOS = PING_TIMEOUT_NANOS + TimeUnit.SECONDS.toNanos(1);
 
     /** The result of a survey. */
-    record Links(Map<String, SurveyReply> repliesByNodeId) {
+    record Links(Map<String, LinkReply> repliesByNodeId) {
         /** A connection carries both directions, so one successful ping suffices. */
         boolean areConnected(String firstNodeId, String secondNodeId) {
-            SurveyReply firstReply = repliesByNodeId.get(firstNodeId);
-            SurveyReply secondReply = repliesByNodeId.get(secondNodeId);
+            LinkReply firstReply = repliesByNodeId.get(firstNodeId);
+            LinkReply secondReply = repliesByNodeId.get(secondNodeId);
             return firstReply != null
                     && secondReply != null
-                    && (hasReached(firstReply, secondNodeId) || hasReached(secondReply, firstNodeId));
-        }
-
-        private static boolean hasReached(SurveyReply reply, String nodeId) {
-            return reply.reachedNodeIds() != null && reply.reachedNodeIds().contains(nodeId);
+                    && (firstReply.reachedNodeIds().contains(secondNodeId)
+                            || secondReply.reachedNodeIds().contains(firstNodeId));
         }
     }
 
-    private static final class Round {
-        final Set<String> pendingNodeIds = new HashSet<>();
-        final Map<String, SurveyReply> repliesByNodeId = new TreeMap<>();
-        final CompletableFuture<Map<String, SurveyReply>> result = new CompletableFuture<>();
-    }
-
-    private final Environment environment;
     private final Transport transport;
-    private final Map<Long, Round> roundsById = new HashMap<>();
+    private final RpcCaller<LinkReply> caller;
 
     public LinkSurveyor(Environment environment, Transport transport) {
-        this.environment = environment;
         this.transport = transport;
+        caller = new RpcCaller<>(environment, transport, LinkReply.class, LinkReply::requestId);
+    }
+
+    public void start() {
+        caller.start();
+        transport.register(LinkRequest.class, this::handleRequest);
     }
 
     /** Checks the links between all nodes within each of {@code nodeGroups}. */
@@ -62,49 +57,24 @@ public final class LinkSurveyor {
                     peersByNodeId.computeIfAbsent(nodeId, _ -> new TreeSet<>()).addAll(group));
         }
         peersByNodeId.forEach((nodeId, peerNodeIds) -> peerNodeIds.remove(nodeId));
-        return startRound(peersByNodeId, SURVEY_TIMEOUT_NANOS).thenApply(Links::new);
+        return caller.gatherReplies(
+                        peersByNodeId.keySet(),
+                        SURVEY_TIMEOUT_NANOS,
+                        Backoff.ofPeriod(SURVEY_TIMEOUT_NANOS),
+                        (nodeId, id) -> new LinkRequest(id, List.copyOf(peersByNodeId.getOrDefault(nodeId, Set.of()))))
+                .thenApply(Links::new);
     }
 
-    /** Pings {@code peerNodeIds} and then replies. A ping is itself a request without peers. */
-    public void handleRequest(String senderNodeId, long surveyId, List<String> peerNodeIds) {
-        Map<String, Set<String>> pings = new TreeMap<>();
-        peerNodeIds.forEach(nodeId -> pings.put(nodeId, Set.of()));
-        var _ = startRound(pings, PING_TIMEOUT_NANOS)
+    /** Pings the peers and then replies. A ping is itself a request without peers. */
+    private void handleRequest(String senderNodeId, LinkRequest request) {
+        caller.gatherReplies(
+                        request.peerNodeIds(),
+                        PING_TIMEOUT_NANOS,
+                        Backoff.ofPeriod(PING_TIMEOUT_NANOS),
+                        (_, id) -> new LinkRequest(id, List.of()))
                 .thenAccept(replies -> transport.send(
                         senderNodeId,
                         Lane.INTERACTIVE,
-                        new SurveyReply(surveyId, List.of(), List.copyOf(replies.keySet()))));
-    }
-
-    public void handleReply(String senderNodeId, SurveyReply reply) {
-        Round round = roundsById.get(reply.surveyId());
-        if (round != null && round.pendingNodeIds.remove(senderNodeId)) {
-            round.repliesByNodeId.put(senderNodeId, reply);
-            if (round.pendingNodeIds.isEmpty()) {
-                finishRound(reply.surveyId());
-            }
-        }
-    }
-
-    private CompletableFuture<Map<String, SurveyReply>> startRound(
-            Map<String, Set<String>> peersByNodeId, long timeoutNanos) {
-        if (peersByNodeId.isEmpty()) {
-            return CompletableFuture.completedFuture(Map.of());
-        }
-        long surveyId = environment.random().nextLong();
-        Round round = new Round();
-        round.pendingNodeIds.addAll(peersByNodeId.keySet());
-        roundsById.put(surveyId, round);
-        peersByNodeId.forEach((nodeId, peerNodeIds) ->
-                transport.send(nodeId, Lane.INTERACTIVE, new SurveyRequest(surveyId, false, List.copyOf(peerNodeIds))));
-        environment.loop().schedule(timeoutNanos, () -> finishRound(surveyId));
-        return round.result;
-    }
-
-    private void finishRound(long surveyId) {
-        Round round = roundsById.remove(surveyId);
-        if (round != null) {
-            round.result.complete(round.repliesByNodeId);
-        }
+                        new LinkReply(request.requestId(), List.copyOf(replies.keySet()))));
     }
 }

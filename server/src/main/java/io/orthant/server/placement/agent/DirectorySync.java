@@ -14,6 +14,7 @@ import io.orthant.server.placement.cluster.PlacementMessages.RelayedMessage;
 import io.orthant.server.placement.cluster.PlacementMessages.ReportReply;
 import io.orthant.server.placement.cluster.PlacementMessages.RouteRequest;
 import io.orthant.server.placement.cluster.Route;
+import io.orthant.server.placement.directory.ClusterRoles;
 import io.orthant.server.placement.directory.Directory;
 import io.orthant.server.placement.membership.Membership;
 import io.orthant.server.runtime.Environment;
@@ -24,13 +25,13 @@ import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Reports to the controller, which answers with the directory's changes. While it does not answer, this node pulls the
- * changes from a peer instead, and so also learns of a new controller.
+ * Reports to the controller, which answers with the metadata and the directory's other changes. In a large cluster, only the
+ * {@linkplain ClusterRoles sources} ask it for the latter, and the other nodes pull them from a source. While the controller does
+ * not answer, every node pulls, and so also learns of a new controller.
  */
 public final class DirectorySync {
     private static final Logger LOGGER = LoggerFactory.getLogger(DirectorySync.class);
@@ -52,27 +53,16 @@ public final class DirectorySync {
     /** Outlasts an election, and ends before the creation of a token stops waiting for this node. */
     private static final long MIN_METADATA_VALIDITY_NANOS = TimeUnit.MILLISECONDS.toNanos(2500);
 
-    /** A new peer sends its whole directory, so a peer that answers is kept for this many pulls. */
-    private static final int PULLS_PER_PEER = 10;
-
     /** Long enough for the controller, if there is one, to stop a duplicate of a running node first. */
     private static final int PERIODS_PER_SEED_EXCHANGE = 10;
-
-    private static final long REFRESH_PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
-
-    /** A refresh of more routes than this is rate-limited in proportion. */
-    private static final int ROUTES_PER_REFRESH_PERIOD = 200;
 
     private final Environment environment;
     private final Transport transport;
     private final Directory directory;
     private final Membership membership;
     private final Supplier<List<RangeReport>> rangeReports;
+    private final DirectoryPuller puller;
     private Cursor controllerCursor = Cursor.NONE;
-    private Cursor peerCursor = Cursor.NONE;
-    private @Nullable String peerNodeId;
-    private int remainingPeerPulls;
-    private boolean hasPeerAnswered;
     private long unansweredPeriodCount;
     private int controllerNodeCount;
     private int reportedRangeCount;
@@ -83,13 +73,12 @@ public final class DirectorySync {
     private volatile long metadataExpiryNanos;
 
     private boolean hasLoggedRemoval;
-    private @Nullable IdInterval pendingRefresh;
-    private boolean isRefreshScheduled;
 
     public DirectorySync(
             Environment environment,
             Transport transport,
             Directory directory,
+            ClusterRoles roles,
             Membership membership,
             Supplier<List<RangeReport>> rangeReports) {
         this.environment = environment;
@@ -97,6 +86,7 @@ public final class DirectorySync {
         this.directory = directory;
         this.membership = membership;
         this.rangeReports = rangeReports;
+        puller = new DirectoryPuller(environment, transport, directory, roles);
         metadataExpiryNanos = environment.loop().getNanoTime();
     }
 
@@ -111,7 +101,13 @@ public final class DirectorySync {
                 DirectoryRequest.class,
                 (sender, request) ->
                         transport.send(sender, Lane.INTERACTIVE, new DirectoryReply(directory.createDelta(request))));
-        transport.register(RouteRequest.class, (sender, request) -> sendRoutes(sender, request.interval()));
+        transport.register(RouteRequest.class, (sender, request) -> {
+            if (directory.getRoutes().getRoutes(request.interval()).stream()
+                    .anyMatch(route -> route.descriptor().getGeneration() > request.generation())) {
+                sendRoutes(sender, request.interval());
+            }
+        });
+        transport.addDisconnectListener(puller::recordDisconnect);
         environment.loop().execute(this::runPeriod);
     }
 
@@ -153,7 +149,7 @@ public final class DirectorySync {
         List<String> relayNodeIds = Stream.concat(
                         systemRoute.descriptor().configuration().members().stream()
                                 .map(Member::nodeId),
-                        Stream.ofNullable(peerNodeId))
+                        Stream.ofNullable(puller.findLastPeerNodeId()))
                 .filter(nodeId -> !nodeId.equals(relayed.originNodeId())
                         && !nodeId.equals(relayed.targetNodeId())
                         && directory.mayBeRunning(nodeId))
@@ -180,15 +176,15 @@ public final class DirectorySync {
     }
 
     void requestRefresh(IdInterval interval) {
-        if (interval.isEmpty()) {
-            return;
-        }
-        IdInterval pending = pendingRefresh == null ? interval : pendingRefresh;
-        pendingRefresh = new IdInterval(
-                Math.min(pending.firstId(), interval.firstId()), Math.max(pending.lastId(), interval.lastId()));
-        if (!isRefreshScheduled) {
-            sendRefresh();
-        }
+        puller.requestRefresh(interval);
+    }
+
+    /** A node whose member list differs from the controller's may have other roles in mind than its peers. */
+    private boolean isUsingSource() {
+        return directory.isFounded()
+                && directory.wasDiskListed()
+                && directory.getNodes().size() == controllerNodeCount
+                && puller.findSourceNodeId() != null;
     }
 
     private void runPeriod() {
@@ -201,9 +197,10 @@ public final class DirectorySync {
         if (membership.hasJoined()) {
             unansweredPeriodCount++;
             sendReport();
-            if (!isControllerReachable()) {
-                pullFromPeer();
+            if (!isControllerReachable() || isUsingSource()) {
+                puller.pullChanges();
             }
+            puller.probeSilentSources();
             if (unansweredPeriodCount % PERIODS_PER_SEED_EXCHANGE == 0) {
                 exchangeWithSeeds();
             }
@@ -221,7 +218,8 @@ public final class DirectorySync {
                     directory.wasDiskListed(),
                     ranges,
                     new DirectoryRequest(
-                            controllerCursor, directory.getMetadata().version()),
+                            isUsingSource() ? null : controllerCursor,
+                            directory.getMetadata().version()),
                     environment.loop().getNanoTime()));
         }
     }
@@ -236,19 +234,6 @@ public final class DirectorySync {
                     address,
                     new DirectoryRequest(Cursor.NONE, directory.getMetadata().version()));
         }
-    }
-
-    private void pullFromPeer() {
-        if (peerNodeId == null || !hasPeerAnswered || remainingPeerPulls == 0) {
-            peerNodeId = pickRandom(directory.getNodes()).nodeId();
-            remainingPeerPulls = peerNodeId.equals(environment.nodeId()) ? 1 : PULLS_PER_PEER;
-        }
-        remainingPeerPulls--;
-        hasPeerAnswered = false;
-        transport.send(
-                peerNodeId,
-                Lane.INTERACTIVE,
-                new DirectoryRequest(peerCursor, directory.getMetadata().version()));
     }
 
     private void handleControllerReply(String controllerNodeId, ReportReply reply) {
@@ -308,39 +293,10 @@ public final class DirectorySync {
         }
         Route previous = directory.getRoutes().findSystemRoute();
         directory.mergeDelta(reply.delta());
-        Cursor cursor = reply.delta().cursor();
-
-        if (senderNodeId.equals(peerNodeId) && !cursor.equals(Cursor.NONE)) {
-            hasPeerAnswered = true;
-            peerCursor = cursor;
-        }
+        puller.recordReply(senderNodeId, reply);
         if (!Objects.equals(previous, directory.getRoutes().findSystemRoute())) {
             scheduleReport();
         }
-    }
-
-    /** Asks a member of a stale route, and any node, in case the range has left all the members that are known here. */
-    private void sendRefresh() {
-        IdInterval interval = pendingRefresh;
-        pendingRefresh = null;
-        List<Route> routes =
-                interval == null ? List.of() : directory.getRoutes().getRoutes(interval);
-        isRefreshScheduled = !routes.isEmpty();
-        if (interval == null || routes.isEmpty()) {
-            return;
-        }
-        RouteRequest request = new RouteRequest(interval);
-        transport.send(
-                pickRandom(pickRandom(routes).descriptor().configuration().members())
-                        .nodeId(),
-                Lane.INTERACTIVE,
-                request);
-        transport.send(pickRandom(directory.getNodes()).nodeId(), Lane.INTERACTIVE, request);
-        environment
-                .loop()
-                .schedule(
-                        REFRESH_PERIOD_NANOS * Math.ceilDiv(routes.size(), ROUTES_PER_REFRESH_PERIOD),
-                        this::sendRefresh);
     }
 
     private <T> T pickRandom(List<T> values) {

@@ -1,134 +1,173 @@
 package io.orthant.server.placement.agent;
 
+import io.orthant.client.ErrorCode;
+import io.orthant.client.OrthantException;
 import io.orthant.server.placement.cluster.NodeInfo;
 import io.orthant.server.placement.cluster.PlacementMessages.Metadata;
 import io.orthant.server.placement.cluster.PlacementMessages.MetadataReply;
 import io.orthant.server.placement.cluster.PlacementMessages.MetadataRequest;
+import io.orthant.server.placement.cluster.PlacementMessages.Scope;
 import io.orthant.server.placement.cluster.PlacementMessages.StoreMetadataReply;
 import io.orthant.server.placement.cluster.PlacementMessages.StoreMetadataRequest;
 import io.orthant.server.placement.cluster.Route;
+import io.orthant.server.placement.directory.ClusterRoles;
 import io.orthant.server.placement.directory.Directory;
 import io.orthant.server.placement.directory.DirectoryStore;
+import io.orthant.server.rpc.Backoff;
+import io.orthant.server.rpc.Coalescer;
+import io.orthant.server.rpc.RpcCaller;
 import io.orthant.server.runtime.Environment;
 import io.orthant.server.transport.Transport;
 import io.orthant.server.transport.Transport.Lane;
 import java.time.Duration;
-import java.util.HashSet;
-import java.util.LinkedHashMap;
+import java.util.Collection;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
-import java.util.function.LongFunction;
 
-/** Exchanges the metadata with all members directly, for callers that cannot rely on the periodic reports. */
+/** Exchanges the metadata with all members, for callers that cannot rely on the periodic reports. */
 public final class MetadataExchange {
-    private static final long RESEND_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+    private static final Backoff RESEND_BACKOFF = Backoff.ofPeriod(TimeUnit.MILLISECONDS.toNanos(500));
 
     /** The controller is asked first, because asking all members opens a connection to each. */
     private static final long CONTROLLER_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
     /** Longer than the transport takes to report a silent peer as disconnected. */
-    private static final Duration FETCH_TIMEOUT = Duration.ofSeconds(5);
+    private static final long FETCH_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
 
-    /** One request to all members. Its result lists those that have not finished. */
-    private record Round(
-            long id,
-            Record request,
-            Set<String> nodeIds,
-            Set<String> finishedNodeIds,
-            CompletableFuture<List<String>> result) {}
+    private static final Backoff HUB_BACKOFF = Backoff.ofPeriod(TimeUnit.SECONDS.toNanos(1));
+
+    /** Covers the attempts at all hubs, or a hub's current fetch and its next one. */
+    private static final long HUB_TIMEOUT_NANOS = 3 * FETCH_TIMEOUT_NANOS;
 
     private final Environment environment;
     private final Transport transport;
     private final Directory directory;
+    private final ClusterRoles roles;
     private final DirectoryStore store;
     private final DirectorySync sync;
-    private final Map<Long, Round> roundsById = new LinkedHashMap<>();
+    private final RpcCaller<MetadataReply> fetches;
+    private final RpcCaller<StoreMetadataReply> stores;
+    private final Coalescer<Void> hubFetches = new Coalescer<>(this::fetchFromMembers);
 
     public MetadataExchange(
             Environment environment,
             Transport transport,
             Directory directory,
+            ClusterRoles roles,
             DirectoryStore store,
             DirectorySync sync) {
         this.environment = environment;
         this.transport = transport;
         this.directory = directory;
+        this.roles = roles;
         this.store = store;
         this.sync = sync;
+        fetches = new RpcCaller<>(environment, transport, MetadataReply.class, MetadataReply::roundId);
+        stores = new RpcCaller<>(environment, transport, StoreMetadataReply.class, StoreMetadataReply::roundId);
     }
 
     public void start(BooleanSupplier isController) {
         transport.register(MetadataRequest.class, (senderNodeId, request) -> {
-            boolean isFromController = isController.getAsBoolean();
-            Metadata metadata = directory.findMetadataAfter(request.metadataVersion());
-            transport.send(
-                    senderNodeId, Lane.INTERACTIVE, new MetadataReply(request.roundId(), isFromController, metadata));
+            sendReply(senderNodeId, request, isController.getAsBoolean() ? Scope.CONTROLLER : Scope.RECEIVER);
+            if (request.scope() == Scope.ALL_MEMBERS) {
+                hubFetches.requestRun().thenRun(() -> sendReply(senderNodeId, request, Scope.ALL_MEMBERS));
+            }
         });
-        transport.register(MetadataReply.class, this::handleMetadataReply);
         transport.register(StoreMetadataRequest.class, this::handleStoreRequest);
-        transport.register(StoreMetadataReply.class, this::handleStoreReply);
-        transport.addDisconnectListener(nodeId -> List.copyOf(roundsById.values()).stream()
-                .filter(round -> round.request instanceof MetadataRequest)
-                .forEach(round -> markFinished(round, nodeId)));
+        fetches.start(reply -> {
+            if (reply.metadata() != null) {
+                directory.mergeMetadata(reply.metadata());
+            }
+        });
+        stores.start();
     }
 
     /** See {@code ClusterAdmin#fetchMetadata}. */
     public CompletableFuture<Void> fetchMetadata() {
-        long version = directory.getMetadata().version();
-        Round round = startRound(id -> new MetadataRequest(id, version), FETCH_TIMEOUT);
-        sync.sendToController(round.request);
-        environment.loop().schedule(CONTROLLER_WAIT_NANOS, () -> sendRequests(round));
-        markFinished(round, environment.nodeId());
-        return round.result.thenRun(() -> {});
+        return roles.isClusterLarge() ? fetchThroughHub() : fetchFromMembers();
     }
 
     /** See {@code ClusterAdmin#storeMetadataOnAllNodes}. */
     public CompletableFuture<List<String>> storeMetadata(Duration timeout) {
-        Round round = startRound(id -> new StoreMetadataRequest(id, directory.getMetadata()), timeout);
-        round.nodeIds.addAll(directory.getAdmittedNodeIds());
+        Set<String> nodeIds = new TreeSet<>(listNodeIds());
+        nodeIds.addAll(directory.getAdmittedNodeIds());
         // A node that has lost its directory learns routes before members. These nodes' replies name the others.
         for (Route route : directory.getRoutes().getRoutesWithSystem()) {
-            route.descriptor().configuration().members().forEach(member -> round.nodeIds.add(member.nodeId()));
+            route.descriptor().configuration().members().forEach(member -> nodeIds.add(member.nodeId()));
         }
-        sendRequests(round);
-        return round.result;
+        Metadata metadata = directory.getMetadata();
+        RpcCaller<StoreMetadataReply>.Call call = stores.startCall(timeout.toNanos());
+        call.setReplyHandler((_, reply) -> call.addNodes(omitRemovedNodes(reply.memberNodeIds())));
+        call.askNodes(omitRemovedNodes(nodeIds), RESEND_BACKOFF, (_, id) -> new StoreMetadataRequest(id, metadata));
+        return call.getResult().thenApply(_ -> omitRemovedNodes(call.getPendingNodeIds()));
     }
 
-    private Round startRound(LongFunction<Record> requestFactory, Duration timeout) {
-        long id = environment.random().nextLong();
-        Round round = new Round(
-                id, requestFactory.apply(id), new TreeSet<>(listNodeIds()), new HashSet<>(), new CompletableFuture<>());
-        roundsById.put(id, round);
-        environment.loop().schedule(timeout.toNanos(), () -> endRound(round));
-        return round;
+    private CompletableFuture<Void> fetchFromMembers() {
+        List<String> nodeIds = listNodeIds().stream()
+                .filter(nodeId -> !nodeId.equals(environment.nodeId()))
+                .toList();
+        RpcCaller<MetadataReply>.Call call = startFetch(FETCH_TIMEOUT_NANOS);
+        call.skipUnreachableNodes(_ -> {});
+        sync.sendToController(createRequest(call.getRequestId(), Scope.RECEIVER));
+        environment
+                .loop()
+                .schedule(
+                        nodeIds.isEmpty() ? 0 : CONTROLLER_WAIT_NANOS,
+                        () -> call.askNodes(nodeIds, RESEND_BACKOFF, (_, id) -> createRequest(id, Scope.RECEIVER)));
+        return call.getResult().thenRun(() -> {});
     }
 
-    private void sendRequests(Round round) {
-        if (!round.result.isDone()) {
-            listPendingNodeIds(round).forEach(nodeId -> transport.send(nodeId, Lane.INTERACTIVE, round.request));
-            environment.loop().schedule(RESEND_NANOS, () -> sendRequests(round));
-        }
+    /** Asks the controller and, from the second attempt on, one hub after another, until one has answered and so begun its fetch. */
+    private CompletableFuture<Void> fetchThroughHub() {
+        List<String> hubNodeIds = roles.listHubNodeIds();
+        Set<String> askedNodeIds = new TreeSet<>();
+        RpcCaller<MetadataReply>.Call call = startFetch(HUB_TIMEOUT_NANOS);
+        call.repeatAttempts(HUB_BACKOFF, (id, attemptIndex) -> {
+            sync.sendToController(createRequest(id, Scope.RECEIVER));
+            if (attemptIndex > 0 && askedNodeIds.stream().noneMatch(call.getReplies()::containsKey)) {
+                String hubNodeId = hubNodeIds.get((attemptIndex - 1) % hubNodeIds.size());
+                askedNodeIds.add(hubNodeId);
+                transport.send(hubNodeId, Lane.INTERACTIVE, createRequest(id, Scope.ALL_MEMBERS));
+            }
+        });
+        return call.getResult().thenRun(() -> {
+            if (call.getReplies().entrySet().stream()
+                    .noneMatch(entry -> isConclusive(entry.getKey(), entry.getValue()))) {
+                throw new OrthantException(
+                        ErrorCode.RANGE_UNAVAILABLE,
+                        "node " + environment.nodeId() + " may have missed a revocation, and reaches neither the"
+                                + " placement controller nor any of the nodes " + hubNodeIds);
+            }
+        });
     }
 
-    private void handleMetadataReply(String senderNodeId, MetadataReply reply) {
-        if (reply.metadata() != null) {
-            directory.mergeMetadata(reply.metadata());
-        }
-        Round round = roundsById.get(reply.roundId());
-        if (round == null) {
-            return;
-        }
+    private RpcCaller<MetadataReply>.Call startFetch(long timeoutNanos) {
+        RpcCaller<MetadataReply>.Call call = fetches.startCall(timeoutNanos);
+        call.setReplyHandler((nodeId, reply) -> {
+            if (isConclusive(nodeId, reply)) {
+                call.finish();
+            }
+        });
+        return call;
+    }
+
+    private boolean isConclusive(String senderNodeId, MetadataReply reply) {
         // After a pause, this node may still take itself for the controller.
-        if (reply.isFromController() && !senderNodeId.equals(environment.nodeId())) {
-            endRound(round);
-        } else {
-            markFinished(round, senderNodeId);
-        }
+        return reply.scope() == Scope.ALL_MEMBERS
+                || (reply.scope() == Scope.CONTROLLER && !senderNodeId.equals(environment.nodeId()));
+    }
+
+    private MetadataRequest createRequest(long requestId, Scope scope) {
+        return new MetadataRequest(requestId, directory.getMetadata().version(), scope);
+    }
+
+    private void sendReply(String nodeId, MetadataRequest request, Scope scope) {
+        Metadata metadata = directory.findMetadataAfter(request.metadataVersion());
+        transport.send(nodeId, Lane.INTERACTIVE, new MetadataReply(request.roundId(), scope, metadata));
     }
 
     private void handleStoreRequest(String senderNodeId, StoreMetadataRequest request) {
@@ -141,31 +180,8 @@ public final class MetadataExchange {
         });
     }
 
-    private void handleStoreReply(String senderNodeId, StoreMetadataReply reply) {
-        Round round = roundsById.get(reply.roundId());
-        if (round != null) {
-            round.nodeIds.addAll(reply.memberNodeIds());
-            markFinished(round, senderNodeId);
-        }
-    }
-
-    private void markFinished(Round round, String nodeId) {
-        round.finishedNodeIds.add(nodeId);
-        if (listPendingNodeIds(round).isEmpty()) {
-            endRound(round);
-        }
-    }
-
-    private void endRound(Round round) {
-        if (roundsById.remove(round.id) != null) {
-            round.result.complete(listPendingNodeIds(round));
-        }
-    }
-
-    private List<String> listPendingNodeIds(Round round) {
-        return round.nodeIds.stream()
-                .filter(nodeId -> !round.finishedNodeIds.contains(nodeId) && !directory.isRemoved(nodeId))
-                .toList();
+    private List<String> omitRemovedNodes(Collection<String> nodeIds) {
+        return nodeIds.stream().filter(nodeId -> !directory.isRemoved(nodeId)).toList();
     }
 
     private List<String> listNodeIds() {

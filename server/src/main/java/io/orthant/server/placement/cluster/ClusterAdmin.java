@@ -93,7 +93,8 @@ public interface ClusterAdmin {
 
     /**
      * Fetches the metadata of the controller, or else of every member that answers within seconds. Fails with {@code
-     * range_unavailable} if this node has no stored metadata, and has not received any.
+     * range_unavailable} if this node has no stored metadata, and has not received any. In a large cluster a hub asks the
+     * members, and it also fails if neither the controller nor a hub answers.
      */
     CompletableFuture<Void> fetchMetadata();
 

@@ -25,6 +25,8 @@ public final class PlacementMessages {
             FindSplitDirective.class,
             SurveyRequest.class,
             SurveyReply.class,
+            LinkRequest.class,
+            LinkReply.class,
             AdminRequest.class,
             AdminReply.class,
             MetadataRequest.class,
@@ -101,9 +103,11 @@ public final class PlacementMessages {
             long sendNanos)
             implements RelayableMessage {}
 
-    public record DirectoryRequest(Cursor cursor, long metadataVersion) {}
+    /** With a null {@code cursor}, it asks only for the metadata. */
+    public record DirectoryRequest(@Nullable Cursor cursor, long metadataVersion) {}
 
-    public record RouteRequest(IdInterval interval) {}
+    /** The receiver answers only if it has a route in {@code interval} above {@code generation}. */
+    public record RouteRequest(IdInterval interval, long generation) {}
 
     public record DirectoryReply(DirectoryDelta delta) {}
 
@@ -138,27 +142,36 @@ public final class PlacementMessages {
     /** Tells a leader to split its range at a point of its own choice, if there is a useful one. */
     public record FindSplitDirective(long rangeId, long generation, SplitReason reason) implements RelayableMessage {}
 
+    /** Whose knowledge a request asks for. */
+    public enum Scope {
+        RECEIVER,
+
+        /** Only the controller answers. */
+        CONTROLLER,
+
+        /** The receiver acts as a hub: it asks all members, and then answers. */
+        ALL_MEMBERS
+    }
+
+    /** Asks for the ranges, as their leaders see them. */
+    public record SurveyRequest(long surveyId, Scope scope) {}
+
+    /** {@code reachedNodeIds} are the members that have answered a hub. */
+    public record SurveyReply(long surveyId, List<RangeInfo> ranges, List<String> reachedNodeIds) {}
+
+    /** Asks which of {@code peerNodeIds} the receiver can reach. */
+    public record LinkRequest(long requestId, List<String> peerNodeIds) {}
+
+    public record LinkReply(long requestId, List<String> reachedNodeIds) {}
+
+    public record MetadataRequest(long roundId, long metadataVersion, Scope scope) {}
+
     /**
-     * Asks a node for the ranges that it leads, or, with {@code isForController}, the controller for all.
-     *
-     * @param peerNodeIds if not null, asks instead which of these nodes the receiver can reach
+     * @param scope whose knowledge the reply includes
+     * @param metadata null unless it is newer than the requester's
      */
-    public record SurveyRequest(
-            long surveyId,
-            boolean isForController,
-            @Nullable List<String> peerNodeIds) {}
-
-    /** {@code reachedNodeIds} is null if the request had no {@code peerNodeIds}. */
-    public record SurveyReply(
-            long surveyId, List<RangeInfo> ranges, @Nullable List<String> reachedNodeIds) {}
-
-    public record MetadataRequest(long roundId, long metadataVersion) {}
-
-    /** {@code metadata} is null unless it is newer than the requester's. */
     public record MetadataReply(
-            long roundId,
-            boolean isFromController,
-            @Nullable Metadata metadata) {}
+            long roundId, Scope scope, @Nullable Metadata metadata) {}
 
     public record StoreMetadataRequest(long roundId, Metadata metadata) {}
 

@@ -49,7 +49,7 @@ public final class Controller {
     /** While commands are pending, progress triggers a round after this fraction of the period. */
     private static final int PROMPT_ROUNDS_PER_PERIOD = 20;
 
-    /** Limits replies to about 10 MB/s. After a change of controller, every node asks for the whole directory. */
+    /** Limits replies to about 10 MB/s. After a change of controller, every source asks for the whole directory. */
     private static final double DIRECTORY_ENTRIES_PER_SECOND = 100_000;
 
     private final Environment environment;
@@ -154,7 +154,7 @@ public final class Controller {
             scheduleRound();
         }
         nodes.admitIfIdIsReused(report, writer);
-        DirectoryDelta delta = directoryEntryBudget > 0
+        DirectoryDelta delta = directoryEntryBudget > 0 || report.request().cursor() == null
                 ? directory.createDelta(report.request())
                 : directory.createPartialDelta(
                         RangeDescriptor.SYSTEM_INTERVAL, report.request().metadataVersion());

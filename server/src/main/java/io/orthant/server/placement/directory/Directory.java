@@ -227,8 +227,11 @@ public final class Directory {
 
     /** Returns the changes that the sender of {@code request} has not received from this process. */
     public DirectoryDelta createDelta(DirectoryRequest request) {
-        long afterSequence =
-                request.cursor().bootId() == bootId ? request.cursor().sequence() : 0;
+        Cursor cursor = request.cursor();
+        if (cursor == null) {
+            return new DirectoryDelta(Cursor.NONE, List.of(), List.of(), findMetadataAfter(request.metadataVersion()));
+        }
+        long afterSequence = cursor.bootId() == bootId ? cursor.sequence() : 0;
         List<MemberRecord> changedMembers = new ArrayList<>();
         List<RouteRecord> changedRoutes = List.of();
         if (afterSequence < sequence) {

@@ -13,7 +13,10 @@ public enum CellRole {
     BULK_AGGREGATOR,
     AGGREGATOR,
     RELAY,
-    ROOT;
+    ROOT,
+
+    /** Last, because it has the least work. In a cell of fewer than 15 nodes it shares those of the first role. */
+    DIRECTORY_SOURCE;
 
     /** The candidates that belong to no other role, in a cell of at least {@link NodeCells#DEFAULT_MIN_SIZE} nodes. */
     public static final int OWN_CANDIDATE_COUNT = ClusterModel.MAX_REPLICAS;

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.orthant.server.placement.policy.NodeFacts.Condition;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -83,7 +84,7 @@ class NodeCellsTest {
         ModelCluster cluster = new ModelCluster().addNodes(201, 3);
         NodeCells cells = createCells(cluster);
         List<String> allCandidates = new ArrayList<>();
-        for (CellRole role : CellRole.values()) {
+        for (CellRole role : EnumSet.complementOf(EnumSet.of(CellRole.DIRECTORY_SOURCE))) {
             List<String> usualZones = new ArrayList<>();
             for (int cellIndex = 0; cellIndex < cells.getCells().size(); cellIndex++) {
                 List<String> candidates =
