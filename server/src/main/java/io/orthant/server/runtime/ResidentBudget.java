@@ -41,10 +41,13 @@ public record ResidentBudget(Path root, long totalBytes, long maxHeapBytes) {
         if (configuredBytes != null) {
             environment.nativeHeap().setBudgetBytes(Long.parseUnsignedLong(configuredBytes));
         } else {
-            long totalBytes = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class)
-                    .getTotalMemorySize();
-            new ResidentBudget(Path.of("/"), totalBytes, environment.heapBytes()).updateBudget(environment);
+            new ResidentBudget(Path.of("/"), readTotalBytes(), environment.heapBytes()).updateBudget(environment);
         }
+    }
+
+    /** Returns the memory of the container, or else of the machine. */
+    public static long readTotalBytes() {
+        return ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
     }
 
     long computeBudget(long usedBytes, long committedHeapBytes) {

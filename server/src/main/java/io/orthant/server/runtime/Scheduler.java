@@ -57,7 +57,7 @@ public final class Scheduler {
         boolean canBlock();
     }
 
-    static final long SLICE_NANOS = MILLISECONDS.toNanos(1);
+    public static final long SLICE_NANOS = MILLISECONDS.toNanos(1);
 
     /** The fraction of the cores that bulk work gets however many counts wait. */
     private static final double MIN_BULK_SHARE = 0.03;
@@ -108,6 +108,7 @@ public final class Scheduler {
     private final DecayingSum countsPerSecond;
     private final List<WorkClass> classes = new ArrayList<>();
 
+    private final Map<Long, Account> wideAccounts = new HashMap<>();
     private volatile boolean isDraining;
 
     public Scheduler(Platform platform, int coreCount, long heapBytes, MeterRegistry metrics) {
@@ -144,7 +145,15 @@ public final class Scheduler {
      * time, so a caller should not keep it.
      */
     public synchronized Account getSharedAccount(Priority priority, long clientId) {
-        Map<Long, Account> accounts = getWorkClass(priority).sharedAccounts;
+        return getAccount(getWorkClass(priority).sharedAccounts, priority, clientId);
+    }
+
+    /** Like {@link #getSharedAccount}, for the client's wide counts. Together they get as many turns as its narrow ones. */
+    public synchronized Account getWideAccount(long clientId) {
+        return getAccount(wideAccounts, Priority.INTERACTIVE, clientId);
+    }
+
+    private Account getAccount(Map<Long, Account> accounts, Priority priority, long clientId) {
         if (accounts.size() >= MAX_IDLE_ACCOUNT_COUNT && !accounts.containsKey(clientId)) {
             accounts.values().removeIf(account -> !account.isQueued);
         }

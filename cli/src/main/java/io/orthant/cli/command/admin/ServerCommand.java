@@ -4,6 +4,7 @@ import io.orthant.server.http.HttpOptions;
 import io.orthant.server.node.Node;
 import io.orthant.server.node.NodeOptions;
 import io.orthant.server.placement.cluster.PlacementOptions;
+import io.orthant.server.runtime.ResidentBudget;
 import io.orthant.server.security.SecurityOptions;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -99,8 +100,9 @@ public final class ServerCommand implements Callable<Integer> {
     @Option(
             names = "--range-bytes",
             paramLabel = "N",
-            description = "The size above which a range splits. Default: ${DEFAULT-VALUE}.")
-    private long rangeBytes = PlacementOptions.DEFAULT_RANGE_BYTES;
+            description =
+                    "The size above which a range splits. Default: 1/64 of the memory, and at most a quarter of the heap, between 160 and 512 MiB.")
+    private @Nullable Long rangeBytes;
 
     @Option(names = "--manual-placement", description = "Turn off automatic splits and balancing. Repair still runs.")
     private boolean isPlacementManual;
@@ -134,7 +136,11 @@ public final class ServerCommand implements Callable<Integer> {
                         new SecurityOptions(securityDirectory, allowsInsecure),
                         slowQueryThreshold,
                         backupDirectory,
-                        rangeBytes,
+                        rangeBytes != null
+                                ? rangeBytes
+                                : PlacementOptions.computeDefaultRangeBytes(
+                                        ResidentBudget.readTotalBytes(),
+                                        Runtime.getRuntime().maxMemory()),
                         !isPlacementManual),
                 Duration.ofSeconds(warmUpSeconds));
         Runtime.getRuntime().addShutdownHook(new Thread(node::close, "shutdown"));

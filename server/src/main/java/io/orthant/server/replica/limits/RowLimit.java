@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Keeps a range within the rows that a replica can number, for one leadership term. A committed entry beyond them could never apply. */
 public final class RowLimit {
-    /** From this many users on, a range counts for placement as one bit per user, since runs take almost no bytes. */
+    /** From this many users on, a range counts for placement as four bits per user, since runs take almost no bytes. */
     private static final long MIN_WEIGHED_USER_COUNT = 1 << 29;
 
     /** A larger demand waits until the entries of earlier terms, whose demands are unknown, are applied. */
@@ -20,7 +20,7 @@ public final class RowLimit {
 
     /** Returns the size that makes placement split a range before it reaches the limit. */
     public static long computeMinStoredBytes(RowDictionary dictionary) {
-        return dictionary.getUserCount() < MIN_WEIGHED_USER_COUNT ? 0 : dictionary.getUserCount() / Byte.SIZE;
+        return dictionary.getUserCount() < MIN_WEIGHED_USER_COUNT ? 0 : dictionary.getUserCount() / 2;
     }
 
     /** Replicas renumber at different times, so one may still hold rows that the leader had dropped when it admitted {@code command}. */

@@ -2,6 +2,7 @@ package io.orthant.server.coordinator.read.service;
 
 import io.orthant.bitmap.IdInterval;
 import io.orthant.server.coordinator.read.protocol.Computation;
+import io.orthant.server.coordinator.read.protocol.CostClass;
 import io.orthant.server.coordinator.read.protocol.Job;
 import io.orthant.server.coordinator.read.protocol.PinnedVersion;
 import io.orthant.server.coordinator.read.protocol.Request;
@@ -207,7 +208,7 @@ public final class FrameService {
         long rangeId = view.descriptor().getRangeId();
 
         // A shared task moves on to later versions, in which a repeated job could meet the next save.
-        boolean isShareable = !frame.isBulk()
+        boolean isShareable = frame.costClass() == CostClass.NARROW
                 && pinId == Job.NO_PIN
                 && frame.jobs().getFirst().limit() == null
                 && frame.jobs().getFirst().committedIds().isEmpty();
@@ -228,10 +229,11 @@ public final class FrameService {
     private Account selectAccount(Request.Frame frame) {
         Scheduler scheduler = environment.workers().getScheduler();
         long clientId = frame.jobs().getFirst().clientId();
-        if (frame.isBulk()) {
-            return scheduler.createAccount(Workers.Priority.BULK, clientId);
-        }
-        return scheduler.getSharedAccount(Workers.Priority.INTERACTIVE, clientId);
+        return switch (frame.costClass()) {
+            case NARROW -> scheduler.getSharedAccount(Workers.Priority.INTERACTIVE, clientId);
+            case WIDE -> scheduler.getWideAccount(clientId);
+            case BULK -> scheduler.createAccount(Workers.Priority.BULK, clientId);
+        };
     }
 
     private List<LocalReplica> findOverlapping(IdInterval interval) {
