@@ -188,11 +188,6 @@ public final class RangeStore implements AutoCloseable {
         return nextMovedPage == 0;
     }
 
-    /** Returns a task for any thread that maintains the node's tag names, or null if none is due. */
-    public @Nullable Runnable takeSortTask() {
-        return content.names.needsMaintenance() ? content.names::maintainNames : null;
-    }
-
     /** Returns what the last checkpoint saved, or null if there was none. */
     public @Nullable TagSource getSource() {
         return content.source;

@@ -119,7 +119,8 @@ public final class ReplicaHost implements ReplicaRegistry {
     public ReplicaHost(Environment environment, Transport transport) {
         this.environment = environment;
         this.transport = transport;
-        memory = new MemoryBudget(environment.heapBytes());
+        memory = new MemoryBudget(
+                environment.heapBytes(), environment.nativeHeap().getTagDictionary());
         segmentFiles = new SegmentFiles(environment, this::discardReplicasUsing);
         checkpointer = new Checkpointer(this, environment, memory);
         evictor = new Evictor(environment, checkpointer::requestCheckpoint);

@@ -4,8 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.orthant.bitmap.IdInterval;
+import io.orthant.bitmap.ids.IdSet;
+import io.orthant.bitmap.ids.UpdateBatch;
 import io.orthant.server.placement.cluster.PlacementMessages.SplitDirective;
 import io.orthant.server.replica.protocol.ReplicaMessages.LimitReport;
+import io.orthant.server.replica.range.LocalReplica;
+import io.orthant.server.replica.range.Operation;
+import io.orthant.server.replica.range.Write;
 import io.orthant.server.simulated.SimulatedNetwork.Interceptor;
 import io.orthant.server.transport.Transport;
 import java.time.Duration;
@@ -46,15 +51,15 @@ class PendingSplitTest {
 
     @Test
     void splitThatALimitRefusesNamesTheLimit() {
-        PlacementCluster cluster = createClusterAtTheReferenceLimit(Duration.ofMinutes(10));
+        PlacementCluster cluster = createClusterAtTheProducerLimit(Duration.ofMinutes(10));
 
         assertThatThrownBy(() -> cluster.await(cluster.getAdmin().split(1 << 16, Duration.ofSeconds(10))))
-                .hasMessageContaining("drop tags");
+                .hasMessageContaining("limit of producers");
     }
 
     @Test
     void splitWaitsForALimitThatEndsWithinSeconds() {
-        PlacementCluster cluster = createClusterAtTheReferenceLimit(Duration.ofMillis(1500));
+        PlacementCluster cluster = createClusterAtTheProducerLimit(Duration.ofMillis(1500));
 
         cluster.await(cluster.getAdmin().split(1 << 16, Duration.ofSeconds(10)));
 
@@ -63,7 +68,7 @@ class PendingSplitTest {
 
     @Test
     void importStopsWaitingForASplitThatALimitRefuses() {
-        PlacementCluster cluster = createClusterAtTheReferenceLimit(Duration.ofMinutes(10));
+        PlacementCluster cluster = createClusterAtTheProducerLimit(Duration.ofMinutes(10));
 
         CompletableFuture<?> preparation = cluster.getAdmin().prepareImport(new IdInterval(0, (1 << 24) - 1), 1L << 30);
         cluster.runFor(10);
@@ -72,15 +77,28 @@ class PendingSplitTest {
         assertThat(cluster.listRanges()).hasSize(1);
     }
 
-    /** A follower of range 0 reports for {@code duration} that it has no space for references to tags. */
-    private static PlacementCluster createClusterAtTheReferenceLimit(Duration duration) {
+    /** A follower of range 0 reports for {@code duration} that it has no space for a copy of the range's producer table. */
+    private static PlacementCluster createClusterAtTheProducerLimit(Duration duration) {
         PlacementCluster cluster = PlacementCluster.found(1, 3, 0);
         cluster.runFor(10);
-        cluster.await(cluster.addUsers("tag", new long[] {1}));
+        LocalReplica leader = cluster.streamLeaders()
+                .filter(replica -> replica.getDescriptor().getRangeId() == 0)
+                .findFirst()
+                .orElseThrow();
+        Operation update = new Operation.Update(new UpdateBatch.Builder()
+                .append(UpdateBatch.Kind.ADD, "tag", IdSet.of(1))
+                .build()
+                .getBytes());
+        // A smaller table never keeps a range from splitting.
+        for (int index = 0; index < 1_000; index++) {
+            leader.proposeWrite(
+                    new Write(leader.getDescriptor().interval(), index + "x".repeat(60), 1, update), (_, _) -> {});
+        }
+        cluster.runFor(2);
         String leaderNodeId =
                 Objects.requireNonNull(cluster.listRanges().getFirst().leaderNodeId());
         PlacementCluster.TestNode follower = cluster.getNode(leaderNodeId.equals("n1") ? "n2" : "n1");
-        LimitReport report = new LimitReport(false, 0, Long.MAX_VALUE, 0, Long.MAX_VALUE, 1, null, false);
+        LimitReport report = new LimitReport(false, 200, Long.MAX_VALUE, Long.MAX_VALUE, 1, null, false);
         long endNanos = cluster.simulation.getNanoTime() + duration.toNanos();
         follower.process().getEnvironment().loop().repeat(Duration.ofMillis(100).toNanos(), () -> {
             if (cluster.simulation.getNanoTime() < endNanos) {

@@ -244,7 +244,7 @@ public final class PlacementCluster {
                 .sum();
     }
 
-    private Stream<LocalReplica> streamLeaders() {
+    Stream<LocalReplica> streamLeaders() {
         return getRunningNodeIds().stream()
                 .<LocalReplica>flatMap(nodeId -> getNode(nodeId).replicas.getReplicas().stream())
                 .filter(replica -> replica.getView().leaderTerm() != 0);

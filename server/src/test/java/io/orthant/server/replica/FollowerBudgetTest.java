@@ -3,6 +3,7 @@ package io.orthant.server.replica;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.orthant.bitmap.IdInterval;
+import io.orthant.bitmap.names.TagDictionary;
 import io.orthant.server.replica.limits.MemoryBudget;
 import io.orthant.server.replica.range.Operation;
 import io.orthant.server.replica.range.Outcome;
@@ -108,7 +109,7 @@ class FollowerBudgetTest extends AdmissionFixture {
 
     @Test
     void bulkWritesBesideStalledEntriesEndAtAThirdOfTheHeapAndLeaveMemoryForSmallUpdates() {
-        MemoryBudget memory = new MemoryBudget(240 << 20);
+        MemoryBudget memory = new MemoryBudget(240 << 20, new TagDictionary());
         memory.setUsedBytes(70 << 20);
         memory.setStalledBytes(70 << 20);
 

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.orthant.bitmap.IdInterval;
 import io.orthant.bitmap.ids.IdSet;
 import io.orthant.bitmap.ids.UpdateBatch;
+import io.orthant.bitmap.names.TagDictionary;
 import io.orthant.raft.RaftMessage;
 import io.orthant.server.replica.group.Replica;
 import io.orthant.server.replica.limits.MemoryBudget;
@@ -414,7 +415,7 @@ class ReplicaHostTest extends ReplicaHostFixture {
 
     @Test
     void unsavedEntriesOfALargeHeapFitOneLogBatch() {
-        MemoryBudget memory = new MemoryBudget(64L << 30);
+        MemoryBudget memory = new MemoryBudget(64L << 30, new TagDictionary());
         memory.setUsedBytes((1 << 30) + 1);
         assertThat(memory.tryReserve(1)).isFalse();
     }

@@ -6,9 +6,8 @@ import io.orthant.bitmap.expression.TagSet;
 import io.orthant.bitmap.ids.IdSet;
 import io.orthant.bitmap.ids.UpdateBatch;
 import io.orthant.bitmap.ids.UpdateBatch.Kind;
+import io.orthant.bitmap.rows.RowDictionary;
 import io.orthant.bitmap.storage.RangeVersion;
-import io.orthant.bitmap.storage.TagNameUsage;
-import io.orthant.server.replica.limits.TagBudget;
 import io.orthant.server.replica.protocol.ReplicaMessages.LimitReport;
 import io.orthant.server.replica.range.Operation;
 import io.orthant.server.replica.range.Outcome;
@@ -18,18 +17,16 @@ import io.orthant.server.replica.tags.TagStep;
 import io.orthant.server.simulated.ReplicaData;
 import io.orthant.server.transport.Transport;
 import java.time.Duration;
-import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** The names have 250 bytes, so the followers' limit of 16 MiB is about 40,000 tags. The leader's is twice that. */
+/** The names have 250 bytes, so the followers' limit of 12.3 MiB is about 40,000 tags. The leader's is twice that. */
 class TagLimitTest extends AdmissionFixture {
     @Override
     long getHeapBytes(String nodeId) {
-        return nodeId.equals("n1") ? 192 << 20 : 96 << 20;
+        return nodeId.equals("n1") ? 148 << 20 : 74 << 20;
     }
 
     @Test
@@ -99,7 +96,7 @@ class TagLimitTest extends AdmissionFixture {
         simulation.runFor(Duration.ofSeconds(1));
 
         // Space for about 230 masks, and for no new tag.
-        LimitReport report = new LimitReport(false, 0, 0, 0, 100_000, 1, null, false);
+        LimitReport report = new LimitReport(false, 0, 0, 75_000, 1, null, false);
         processes.get("n3").getTransport().send("n1", Transport.Lane.INTERACTIVE, report);
 
         assertThat(removeUser("zone:", 0, 1_000)).isEqualTo(Outcome.TAG_LIMIT);
@@ -122,10 +119,14 @@ class TagLimitTest extends AdmissionFixture {
         }
         simulation.runFor(Duration.ofSeconds(1));
 
-        RangeVersion version = ReplicaData.getData(hosts.get("n3").findReplica(0));
-        assertThat(TagNameUsage.countDistinctBytes(List.of(version)))
+        assertThat(processes
+                        .get("n3")
+                        .getEnvironment()
+                        .nativeHeap()
+                        .getTagDictionary()
+                        .getReferencedBytes())
                 .as("bytes of tag names on n3")
-                .isLessThanOrEqualTo(16 << 20);
+                .isLessThanOrEqualTo((74 << 20) / 6);
     }
 
     @Test
@@ -138,44 +139,26 @@ class TagLimitTest extends AdmissionFixture {
                 .isFalse();
     }
 
+    /** Background work that held the ranges' versions would make each update copy what it edits. */
     @Test
-    void refusesSplitsAndFurtherTagsOfARangeAtTheReferenceLimitOfAFollower() {
-        split(10);
-        addUsers(10, 1);
-        assertThat(addTags("t:", 0, 1_000)).isEqualTo(Outcome.DONE);
-        simulation.runFor(Duration.ofSeconds(1));
+    void noBackgroundWorkMakesUpdatesCopyNearTheLimit() {
+        assertThat(addTags("t:", 0, 16_000)).isEqualTo(Outcome.DONE);
+        assertThat(addTags("t:", 16_000, 16_000)).isEqualTo(Outcome.DONE);
+        split(1);
+        simulation.runFor(Duration.ofSeconds(30));
 
-        // Space for 900 references. Filling the real limit takes half a minute.
-        LimitReport report = new LimitReport(false, 0, Long.MAX_VALUE, 4_500, Long.MAX_VALUE, 1, null, false);
-        processes.get("n3").getTransport().send("n1", Transport.Lane.INTERACTIVE, report);
+        // Each fork of a version has its own row dictionary.
+        RowDictionary rows = ReplicaData.getData(hosts.get("n3").findReplica(0)).getDictionary();
 
-        assertThat(proposeSplit(5)).isEqualTo(Outcome.TAG_LIMIT);
-        assertThat(addTags("t:", 0, 1_000)).isEqualTo(Outcome.DONE);
-        assertThat(awaitOutcome(startOperation("n1", 10, createUpdate(Kind.ADD, "t:", 0, 1_000, 10 * CHUNK_SIZE))))
-                .isEqualTo(Outcome.TAG_LIMIT);
-        assertThat(awaitOutcome(startOperation("n1", 10, createUpdate(Kind.ADD, "t:", 0, 800, 10 * CHUNK_SIZE))))
-                .isEqualTo(Outcome.DONE);
+        for (int step = 0; step < 2_000; step++) {
+            startOperation("n1", 0, createUpdate(Kind.ADD, "new:", step, 1));
+            simulation.runFor(Duration.ofMillis(1));
+        }
+        simulation.runFor(Duration.ofMillis(500));
 
-        // The report expires.
-        simulation.runFor(Duration.ofSeconds(4));
-        assertThat(proposeSplit(5)).isEqualTo(Outcome.DONE);
-    }
-
-    @Test
-    void chargesTheReferencesOfEachRangeAlthoughTheyAreShared() {
-        assertThat(addTags("t:", 0, 10_000)).isEqualTo(Outcome.DONE);
-        RangeVersion version = ReplicaData.getData(hosts.get("n1").findReplica(0));
-        TagBudget budget = new TagBudget(96 << 20);
-
-        budget.updateUsage(
-                processes.get("n1").getEnvironment(),
-                Collections.nCopies(200, TagBudget.Usage.of(version)),
-                () -> Stream.generate(version::retain).limit(200).toList());
-
-        // Each range also has the tag of known users.
-        assertThat(budget.getFreeReferenceBytes()).isEqualTo((16 << 20) - 200 * 10_001 * 5);
-        assertThat(budget.isHalfFull()).isTrue();
-        simulation.runFor(Duration.ofSeconds(1));
+        RangeVersion version = ReplicaData.getData(hosts.get("n3").findReplica(0));
+        assertThat(version.listKeys("new:")).hasSize(2_000);
+        assertThat(version.getDictionary()).isSameAs(rows);
     }
 
     @Test
@@ -273,13 +256,6 @@ class TagLimitTest extends AdmissionFixture {
             simulation.runFor(Duration.ofMillis(150));
         }
         return List.of(left.join(), right.join());
-    }
-
-    private Outcome proposeSplit(long chunkIndex) {
-        simulation.runFor(Duration.ofMillis(300));
-        CompletableFuture<Outcome> result = new CompletableFuture<>();
-        hosts.get("n1").findReplica(0).proposeSplit(chunkIndex * CHUNK_SIZE, result::complete);
-        return awaitOutcome(result);
     }
 
     private Outcome loadTags(int firstIndex, int tagCount) {

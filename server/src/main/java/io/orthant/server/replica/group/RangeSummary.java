@@ -4,7 +4,6 @@ import io.orthant.bitmap.rows.TileMap;
 import io.orthant.bitmap.segment.SegmentSource;
 import io.orthant.bitmap.storage.RangeStore;
 import io.orthant.server.replica.limits.RowLimit;
-import io.orthant.server.replica.limits.TagBudget;
 
 /**
  * What the event loop knows about the tags of a range, which a worker may be editing. It is taken with each published version.
@@ -14,13 +13,7 @@ import io.orthant.server.replica.limits.TagBudget;
  * @param growthBytes an estimate of what the unsaved changes add to the files
  * @param minStoredBytes see {@link RowLimit#computeMinStoredBytes}
  */
-public record RangeSummary(
-        long unsavedBytes,
-        long fileBytes,
-        long growthBytes,
-        long minStoredBytes,
-        TileMap tiles,
-        TagBudget.Usage tagUsage) {
+public record RangeSummary(long unsavedBytes, long fileBytes, long growthBytes, long minStoredBytes, TileMap tiles) {
     /** The caller has {@code store} exclusively. */
     static RangeSummary of(RangeStore store) {
         return new RangeSummary(
@@ -28,7 +21,6 @@ public record RangeSummary(
                 (long) (store.getVisibleShare() * (double) SegmentSource.countBytes(SegmentSource.listFiles(store))),
                 store.estimateUnsavedGrowth(),
                 RowLimit.computeMinStoredBytes(store.getVersion().getDictionary()),
-                store.getVersion().getDictionary().getTiles(),
-                TagBudget.Usage.of(store.getVersion()));
+                store.getVersion().getDictionary().getTiles());
     }
 }

@@ -14,7 +14,6 @@ import io.orthant.server.replica.range.Operation;
 import io.orthant.server.replica.range.Outcome;
 import io.orthant.server.replica.range.ProducerTable;
 import io.orthant.server.replica.range.ReadView;
-import io.orthant.server.replica.range.ViewLease;
 import io.orthant.server.replica.range.Write;
 import io.orthant.server.replica.streams.StreamTable;
 import io.orthant.server.replica.tags.TagOperation;
@@ -80,10 +79,6 @@ final class WriteAdmission {
         if (!ProducerBudget.admitsSplit(term.applier().getProducers(), limits.producerUsagePercent())) {
             return Outcome.PRODUCER_LIMIT;
         }
-        if (term.applier().getSummary().tagUsage().referenceBytes() > limits.freeTagReferenceBytes()) {
-            memory.getTagBudget().recordRefusal();
-            return Outcome.TAG_LIMIT;
-        }
         return null;
     }
 
@@ -120,7 +115,6 @@ final class WriteAdmission {
         // The cluster of a backup may have exceeded the limits for clients.
         boolean isRestore = write.operation() instanceof Operation.Restore;
         long freeTagBytes = isRestore ? limits.freeTagRecoveryBytes() : limits.freeTagBytes();
-        long freeReferenceBytes = isRestore ? limits.freeTagRecoveryBytes() : limits.freeTagReferenceBytes();
         TagBudget tags = memory.getTagBudget();
         long shareBytes = isRestore ? freeTagBytes : limits.tagShareBytes();
         long usableBytes = isRestore ? freeTagBytes : limits.usableTagBytes();
@@ -129,14 +123,9 @@ final class WriteAdmission {
         if (tagBytes > shareBytes && tagBytes <= freeTagBytes) {
             memory.getLimitExchange().requestTagClaim(term.raft().getLog().getLatestConfiguration());
         }
-        Outcome tagRefusal = tagBytes > freeTagBytes
-                ? Outcome.TAG_LIMIT
-                : findReferenceRefusal(write.operation(), freeReferenceBytes, limits.freeTagRecoveryBytes());
-        if (tagRefusal == Outcome.TAG_LIMIT) {
+        if (tagBytes > freeTagBytes || !tags.admitsMasks(write.operation(), view, limits.freeTagRecoveryBytes())) {
             tags.recordRefusal();
-        }
-        if (tagRefusal != null) {
-            return new Refusal(tagRefusal);
+            return new Refusal(Outcome.TAG_LIMIT);
         }
         RowDemand rows = rowLimit.findAdmissibleDemand(
                 write, term.applier().getSummary().tiles(), term.getAppliedIndex() >= inheritedIndex);
@@ -147,27 +136,6 @@ final class WriteAdmission {
         rowLimit.reserveRows(rows.rowCount());
         hasUnappliedSave |= isSave(write.operation());
         return new Reservation(tagBytes, rows.rowCount(), isSave(write.operation()));
-    }
-
-    /** A view without data counts every name as new, so only a write near the limit reads the range's tags. */
-    private @Nullable Outcome findReferenceRefusal(Operation operation, long freeBytes, long freeRecoveryBytes) {
-        if (admitsReferences(operation, term.applier().getView(), freeBytes, freeRecoveryBytes)) {
-            return null;
-        }
-        try (ViewLease lease = term.applier().tryLeaseView()) {
-            if (lease == null) {
-                return Outcome.BUSY;
-            }
-            return admitsReferences(operation, lease.getView(), freeBytes, freeRecoveryBytes)
-                    ? null
-                    : Outcome.TAG_LIMIT;
-        }
-    }
-
-    private static boolean admitsReferences(
-            Operation operation, ReadView view, long freeBytes, long freeRecoveryBytes) {
-        return TagBudget.admitsReferences(operation, view, freeBytes)
-                && TagBudget.admitsMasks(operation, view, freeRecoveryBytes);
     }
 
     private boolean admitsProducer(Write write, int usagePercent) {

@@ -23,7 +23,7 @@ import java.util.TreeSet;
  */
 public final class LimitExchange {
     private static final LimitReport UNLIMITED =
-            new LimitReport(false, 0, Long.MAX_VALUE, Long.MAX_VALUE, Long.MAX_VALUE, 1, null, false);
+            new LimitReport(false, 0, Long.MAX_VALUE, Long.MAX_VALUE, 1, null, false);
 
     private static final int REPORT_TICKS = ReplicaTicks.TICKS_PER_SECOND / 2;
 
@@ -40,7 +40,6 @@ public final class LimitExchange {
             boolean isDiskLow,
             int producerUsagePercent,
             long freeTagBytes,
-            long freeTagReferenceBytes,
             long freeTagRecoveryBytes,
             long tagShareBytes,
             long usableTagBytes) {
@@ -49,7 +48,6 @@ public final class LimitExchange {
                     isDiskLow || other.isDiskLow,
                     Math.max(producerUsagePercent, other.producerUsagePercent),
                     Math.min(freeTagBytes, other.freeTagBytes),
-                    Math.min(freeTagReferenceBytes, other.freeTagReferenceBytes),
                     Math.min(freeTagRecoveryBytes, other.freeTagRecoveryBytes),
                     Math.min(tagShareBytes, other.tagShareBytes),
                     Math.min(usableTagBytes, other.usableTagBytes));
@@ -141,7 +139,6 @@ public final class LimitExchange {
                 report.isDiskLow(),
                 report.producerUsagePercent(),
                 report.freeTagBytes(),
-                report.freeTagReferenceBytes(),
                 report.freeTagRecoveryBytes(),
                 shareBytes,
                 report.tagClaimantNodeId() != null && !isClaimant
@@ -154,7 +151,6 @@ public final class LimitExchange {
                 memory.isDiskLow(),
                 memory.getProducerBudget().getUsagePercent(),
                 memory.getTagBudget().getFreeBytes(),
-                memory.getTagBudget().getFreeReferenceBytes(),
                 memory.getTagBudget().getFreeRecoveryBytes(),
                 leaderCount,
                 tagClaim.getClaimantNodeId(),

@@ -1,5 +1,6 @@
 package io.orthant.server.replica.limits;
 
+import io.orthant.bitmap.names.TagDictionary;
 import io.orthant.server.runtime.Environment;
 import io.orthant.server.runtime.Workers;
 import java.io.IOException;
@@ -30,10 +31,10 @@ public final class MemoryBudget {
     private long freeDiskBytes = Long.MAX_VALUE;
     private boolean isCheckingDisk;
 
-    public MemoryBudget(long heapBytes) {
+    public MemoryBudget(long heapBytes, TagDictionary tagDictionary) {
         this.heapBytes = Math.min(heapBytes, MAX_HEAP_BYTES);
         producerBudget = new ProducerBudget(heapBytes);
-        tagBudget = new TagBudget(heapBytes);
+        tagBudget = new TagBudget(heapBytes, tagDictionary);
         deltaBudget = new DeltaBudget(this.heapBytes / 6);
     }
 

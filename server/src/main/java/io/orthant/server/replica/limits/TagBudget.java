@@ -3,8 +3,8 @@ package io.orthant.server.replica.limits;
 import io.netty.util.collection.IntObjectHashMap;
 import io.netty.util.collection.IntObjectMap;
 import io.orthant.bitmap.ids.UpdateBatch;
-import io.orthant.bitmap.storage.RangeVersion;
-import io.orthant.bitmap.storage.TagNameUsage;
+import io.orthant.bitmap.names.TagDictionary;
+import io.orthant.bitmap.storage.TagKey;
 import io.orthant.server.codec.Checksums;
 import io.orthant.server.replica.range.Operation;
 import io.orthant.server.replica.range.ReadView;
@@ -12,32 +12,26 @@ import io.orthant.server.replica.state.TagStager;
 import io.orthant.server.replica.tags.TagChange;
 import io.orthant.server.replica.tags.TagOperation;
 import io.orthant.server.replica.tags.TagStep;
-import io.orthant.server.runtime.Environment;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
-import java.util.List;
-import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Bounds the heap of a node's tag names and of its ranges' references to them, which no checkpoint or eviction releases, by refusing
- * writes that create tags, and splits (I8). Names and references each have the limit for themselves.
+ * Bounds the heap of a node's tag names, which no checkpoint or eviction releases, by refusing writes that create tags (I8).
  */
 public final class TagBudget {
     private static final Logger LOGGER = LoggerFactory.getLogger(TagBudget.class);
 
     /** Even the smallest heap holds 80,000 tags. */
-    private static final long MIN_LIMIT_BYTES = 16 << 20;
+    private static final long MIN_LIMIT_BYTES = 8 << 20;
 
     /** An update with a name takes at least 4 bytes of a batch, and a replace stores the name twice. */
-    private static final int MAX_BYTES_PER_BATCH_BYTE = 2 * (TagNameUsage.OVERHEAD_BYTES / 4 + 1);
+    private static final int MAX_BYTES_PER_BATCH_BYTE = 2 * (TagDictionary.NAME_OVERHEAD_BYTES / 4 + 1);
 
     /** A node that lags can exceed its limit, and a rebuilt or restored node must hold the result. */
     private static final int SNAPSHOT_LIMIT_FACTOR = 3;
-
-    private static final int MAX_REFERENCE_BYTES_PER_BATCH_BYTE = TagNameUsage.REFERENCE_BYTES / 4 + 1;
 
     /** Returns the heap that a name adds, which is 0 if it is not new. */
     private interface NameCost {
@@ -45,13 +39,8 @@ public final class TagBudget {
     }
 
     private final long limitBytes;
-    private final BackgroundMeasurement measurement = new BackgroundMeasurement();
+    private final TagDictionary dictionary;
     private long usedBytes;
-    private long referenceBytes;
-    private long measuredBytes;
-
-    /** {@link TagNameUsage#getCreatedBytes} when {@link #measuredBytes} was current. */
-    private long measuredCreatedBytes = TagNameUsage.getCreatedBytes();
 
     /** For the entries that this node has proposed, and that {@link #usedBytes} does not reflect yet. */
     private long reservedBytes;
@@ -59,7 +48,8 @@ public final class TagBudget {
     private long releasedBytes;
     private boolean hasLoggedRefusal;
 
-    public TagBudget(long heapBytes) {
+    public TagBudget(long heapBytes, TagDictionary dictionary) {
+        this.dictionary = dictionary;
         limitBytes = Math.max(heapBytes / 6, MIN_LIMIT_BYTES);
     }
 
@@ -75,13 +65,9 @@ public final class TagBudget {
         return Math.max(0, limitBytes - usedBytes);
     }
 
-    public long getFreeReferenceBytes() {
-        return Math.max(0, limitBytes - referenceBytes);
-    }
-
-    /** Returns the heap that the names and references of a snapshot or a restore may take. */
+    /** Returns the heap that the names of a snapshot or a restore may take. */
     long getFreeRecoveryBytes() {
-        return Math.max(0, SNAPSHOT_LIMIT_FACTOR * limitBytes - usedBytes - referenceBytes);
+        return Math.max(0, SNAPSHOT_LIMIT_FACTOR * limitBytes - usedBytes);
     }
 
     public long getReservedBytes() {
@@ -89,7 +75,7 @@ public final class TagBudget {
     }
 
     public boolean isHalfFull() {
-        return Math.max(usedBytes, referenceBytes) > limitBytes / 2;
+        return usedBytes > limitBytes / 2;
     }
 
     public boolean admitsReplica() {
@@ -109,9 +95,8 @@ public final class TagBudget {
         if (!hasLoggedRefusal) {
             hasLoggedRefusal = true;
             LOGGER.warn(
-                    "Refused a write or a split because of too many tags on a member of its range: on this node, tag names take {} bytes and the ranges' references to them {}, of {} each; drop tags, or raise the heap of all nodes",
+                    "Refused a write because of too many tags on a member of its range: on this node, tag names take {} of {} bytes; drop tags, or raise the heap of all nodes",
                     usedBytes,
-                    referenceBytes,
                     limitBytes);
         }
     }
@@ -136,20 +121,11 @@ public final class TagBudget {
                 (bytes, offset, length) -> copyCount * getNewNameBytes(bytes, offset, length));
     }
 
-    /** Returns whether the references that {@code operation} adds to {@code view} take at most {@code freeBytes}. */
-    public static boolean admitsReferences(Operation operation, ReadView view, long freeBytes) {
-        byte[] batch = operation.findBatch();
-        if (batch != null && (long) batch.length * MAX_REFERENCE_BYTES_PER_BATCH_BYTE <= freeBytes) {
-            return true;
-        }
-        return countNewBytes(operation, view, freeBytes, createReferenceCost(view)) <= freeBytes;
-    }
-
     /**
      * Returns whether the masks that the removals of {@code operation} create for staged replaces take at most {@code
      * freeRecoveryBytes}. Those of existing tags have no other limit, so that removals go on at the limits for new tags.
      */
-    public static boolean admitsMasks(Operation operation, ReadView view, long freeRecoveryBytes) {
+    public boolean admitsMasks(Operation operation, ReadView view, long freeRecoveryBytes) {
         byte[] batch = operation.findBatch();
         if (!operation.isUpdate()
                 || batch == null
@@ -157,21 +133,19 @@ public final class TagBudget {
                 || (long) batch.length * MAX_BYTES_PER_BATCH_BYTE <= freeRecoveryBytes) {
             return true;
         }
-        NameCost referenceCost = createReferenceCost(view);
-        NameCost cost = (bytes, offset, length) ->
-                getNewNameBytes(bytes, offset, length) + referenceCost.getByteCount(bytes, offset, length);
-        return countNewBytes(batch, freeRecoveryBytes, update -> getMaskBytes(update, view, cost)) <= freeRecoveryBytes;
+        return countNewBytes(batch, freeRecoveryBytes, update -> getMaskBytes(update, view, this::getNewNameBytes))
+                <= freeRecoveryBytes;
     }
 
-    private static long getNewNameBytes(byte[] bytes, int offset, int length) {
-        return TagNameUsage.isStored(bytes, offset, length) ? 0 : TagNameUsage.OVERHEAD_BYTES + (long) length;
-    }
-
-    private static NameCost createReferenceCost(ReadView view) {
-        return (bytes, offset, length) ->
-                view.leasedData() != null && TagNameUsage.isReferenced(view.data(), bytes, offset, length)
-                        ? 0
-                        : TagNameUsage.REFERENCE_BYTES;
+    /** A name is not new if the node has the tag or its staged copy. */
+    private long getNewNameBytes(byte[] bytes, int offset, int length) {
+        if (dictionary.isReferenced(bytes, offset, length)) {
+            return 0;
+        }
+        byte[] stagedName = TagKey.of(bytes, offset, length).toStagedKey().getName();
+        return dictionary.isReferenced(stagedName, 0, stagedName.length)
+                ? 0
+                : TagDictionary.NAME_OVERHEAD_BYTES + (long) length;
     }
 
     /** Returns the cost of the mask that {@link TagStager} needs for {@code update}, or 0 if it needs none. */
@@ -189,8 +163,7 @@ public final class TagBudget {
         byte[] batch = operation.findBatch();
         if (batch != null) {
             return countNewBytes(batch, freeBytes, update -> {
-                boolean createsTag =
-                        update.getKind() == UpdateBatch.Kind.ADD || update.getKind() == UpdateBatch.Kind.CLEAR;
+                boolean createsTag = update.getKind().addsMembers() || update.getKind() == UpdateBatch.Kind.CLEAR;
                 long maskBytes = getMaskBytes(update, view, cost);
                 long nameBytes = createsTag || maskBytes > 0
                         ? cost.getByteCount(batch, update.getTagOffset(), update.getTagLength())
@@ -226,53 +199,10 @@ public final class TagBudget {
         return byteCount;
     }
 
-    /** The names of one version of a range; see {@link TagNameUsage}. */
-    public record Usage(long maxNameBytes, long referenceBytes, int dropCount, boolean hasPurgeableNames) {
-        public static Usage of(RangeVersion version) {
-            return new Usage(
-                    TagNameUsage.getMaxBytes(version),
-                    TagNameUsage.getReferenceBytes(version),
-                    TagNameUsage.getDropCount(version),
-                    TagNameUsage.hasPurgeableNames(version));
-        }
-    }
-
-    /** @param retainVersions returns the replicas' versions for a measurement, which releases them */
-    public void updateUsage(Environment environment, List<Usage> usages, Supplier<List<RangeVersion>> retainVersions) {
-        long unsharedBytes = 0;
-        long dropCount = 0;
-        referenceBytes = 0;
-        for (Usage usage : usages) {
-            unsharedBytes += usage.maxNameBytes;
-            referenceBytes += usage.referenceBytes;
-            dropCount += usage.dropCount;
-        }
-        long createdBytes = TagNameUsage.getCreatedBytes();
-        if (unsharedBytes <= limitBytes / 2) {
-            measuredBytes = unsharedBytes;
-            measuredCreatedBytes = createdBytes;
-            hasLoggedRefusal = false;
-        } else {
-            measurement.startIfDue(
-                    environment,
-                    List.of(unsharedBytes, dropCount),
-                    () -> {
-                        List<RangeVersion> versions = retainVersions.get();
-                        return () -> measureAndRelease(versions);
-                    },
-                    distinctBytes -> {
-                        measuredBytes = distinctBytes;
-                        measuredCreatedBytes = createdBytes;
-                    });
-        }
-        usedBytes = Math.min(unsharedBytes, measuredBytes + createdBytes - measuredCreatedBytes);
+    public void updateUsage() {
+        usedBytes = dictionary.getReferencedBytes();
+        hasLoggedRefusal &= isHalfFull();
         reservedBytes -= releasedBytes;
         releasedBytes = 0;
-    }
-
-    private static long measureAndRelease(List<RangeVersion> versions) {
-        long byteCount = TagNameUsage.countDistinctBytes(versions);
-        versions.forEach(RangeVersion::release);
-        return byteCount;
     }
 }

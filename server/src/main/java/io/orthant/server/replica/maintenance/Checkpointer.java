@@ -1,17 +1,15 @@
 package io.orthant.server.replica.maintenance;
 
+import io.orthant.bitmap.names.TagDictionary;
 import io.orthant.bitmap.storage.RangeStore;
-import io.orthant.bitmap.storage.RangeVersion;
 import io.orthant.raft.RaftNode;
 import io.orthant.server.replica.group.Replica;
 import io.orthant.server.replica.group.ReplicaRegistry;
 import io.orthant.server.replica.limits.MemoryBudget;
-import io.orthant.server.replica.limits.TagBudget;
 import io.orthant.server.replica.range.ImageMetadata;
 import io.orthant.server.replica.range.ProducerTable;
 import io.orthant.server.replica.range.RangeImage;
 import io.orthant.server.replica.range.ReadView;
-import io.orthant.server.replica.range.ViewLease;
 import io.orthant.server.replica.store.CompactionPolicy.Urgency;
 import io.orthant.server.replica.store.ReplicaPersistence;
 import io.orthant.server.runtime.Environment;
@@ -53,7 +51,7 @@ public final class Checkpointer {
 
     private final Set<Replica> requested = new LinkedHashSet<>();
     private boolean isCompacting;
-    private boolean isSorting;
+    private boolean isMaintainingNames;
     private long nextCompactionNanos;
     private long nextAttemptNanos;
     private long compactedRangeId;
@@ -84,7 +82,8 @@ public final class Checkpointer {
 
     public void startCheckpoints() {
         trimLogs();
-        updateTagUsage();
+        memory.getTagBudget().updateUsage();
+        maintainTagNames();
         recordExpiry.checkIfDue(host.getReplicas(), environment.loop().getNanoTime());
         long excessBytes = memory.getUsedBytes() - memory.getCheckpointThreshold();
         for (Replica replica : running) {
@@ -114,46 +113,17 @@ public final class Checkpointer {
         }
         releaseOldLogFile();
         startCompaction();
-        sortTagNames();
     }
 
-    /** Only a checkpoint releases the names of dropped tags. */
-    private void updateTagUsage() {
-        List<TagBudget.Usage> usages = new ArrayList<>();
-        for (Replica replica : host.getReplicas()) {
-            TagBudget.Usage usage = replica.getApplier().getSummary().tagUsage();
-            usages.add(usage);
-            if (memory.getTagBudget().isHalfFull() && usage.hasPurgeableNames() && !running.contains(replica)) {
-                requested.add(replica);
-            }
-        }
-        memory.getTagBudget().updateUsage(environment, usages, this::retainVersions);
-    }
-
-    /** Omits the ranges that are being edited, whose names other ranges mostly have too. */
-    private List<RangeVersion> retainVersions() {
-        List<RangeVersion> versions = new ArrayList<>();
-        for (Replica replica : host.getReplicas()) {
-            try (ViewLease lease = replica.tryLeaseView()) {
-                if (lease != null) {
-                    versions.add(lease.getView().data().retain());
-                }
-            }
-        }
-        return versions;
-    }
-
-    private void sortTagNames() {
-        for (Replica replica : host.getReplicas()) {
-            RangeStore store = isSorting ? null : replica.getApplier().findIdleStore();
-            Runnable task = store == null ? null : store.takeSortTask();
-            if (task != null) {
-                isSorting = true;
-                environment.workers().execute(Priority.BACKGROUND, () -> {
-                    task.run();
-                    environment.loop().execute(() -> isSorting = false);
-                });
-            }
+    private void maintainTagNames() {
+        TagDictionary dictionary = environment.nativeHeap().getTagDictionary();
+        if (!isMaintainingNames && dictionary.needsMaintenance()) {
+            isMaintainingNames = true;
+            // It takes locks that updates and counts wait for, so it must not yield to them.
+            environment.workers().execute(Priority.WRITE, () -> {
+                dictionary.maintainNames();
+                environment.loop().execute(() -> isMaintainingNames = false);
+            });
         }
     }
 

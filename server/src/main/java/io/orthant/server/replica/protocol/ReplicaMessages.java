@@ -84,8 +84,7 @@ public final class ReplicaMessages {
      *
      * @param producerUsagePercent 100 at the limit for new producers
      * @param freeTagBytes the heap that further tag names may take
-     * @param freeTagReferenceBytes the heap that further references of ranges to tag names may take
-     * @param freeTagRecoveryBytes the heap that the names and references of a restore may take
+     * @param freeTagRecoveryBytes the heap that the names of a restore may take
      * @param leaderCount the nodes that lead the sender's ranges, and share {@code freeTagBytes}
      * @param tagClaimantNodeId the leader that has asked for all of {@code freeTagBytes}; no other may create names
      */
@@ -93,7 +92,6 @@ public final class ReplicaMessages {
             boolean isDiskLow,
             int producerUsagePercent,
             long freeTagBytes,
-            long freeTagReferenceBytes,
             long freeTagRecoveryBytes,
             int leaderCount,
             @Nullable String tagClaimantNodeId,
