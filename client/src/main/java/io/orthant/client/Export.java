@@ -98,6 +98,11 @@ public final class Export {
         return plan.count();
     }
 
+    /** Returns the current plan, with its missing days and its date for <code>{today}</code>. */
+    public ExportPlan getPlan() {
+        return plan;
+    }
+
     /** Returns the tags that were read as empty because the options allow unknown tags. */
     public List<String> getUnknownTags() {
         return Objects.requireNonNullElse(plan.unknownTags(), List.of());

@@ -67,6 +67,7 @@ class ArchitectureTest {
                             "protocol",
                             "state",
                             "range",
+                            "definitions",
                             "tags",
                             "streams"));
 

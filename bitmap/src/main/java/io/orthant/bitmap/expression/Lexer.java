@@ -42,6 +42,19 @@ final class Lexer {
         this.text = text;
     }
 
+    /** Returns a lexer at the token that starts at {@code index}, or after the spaces there. */
+    static Lexer readAt(String text, int index) {
+        Lexer lexer = new Lexer(text);
+        lexer.index = index;
+        lexer.readToken();
+        return lexer;
+    }
+
+    /** Returns the index after the last character of the current token. */
+    int getTokenEnd() {
+        return index;
+    }
+
     Kind getKind() {
         return kind;
     }
@@ -58,10 +71,7 @@ final class Lexer {
 
     /** Returns a lexer at the next token, and leaves this one where it is. */
     Lexer peekToken() {
-        Lexer next = new Lexer(text);
-        next.index = index;
-        next.readToken();
-        return next;
+        return readAt(text, index);
     }
 
     /** Returns the comparison operator with which the current token starts, or null. Call it only where no name could stand. */
@@ -170,7 +180,7 @@ final class Lexer {
         throw createError("the quote " + opening + " is never closed");
     }
 
-    private static boolean isQuote(int codePoint) {
+    static boolean isQuote(int codePoint) {
         return DOUBLE_QUOTES.indexOf(codePoint) >= 0 || SINGLE_QUOTES.indexOf(codePoint) >= 0;
     }
 

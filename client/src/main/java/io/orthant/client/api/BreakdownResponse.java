@@ -8,4 +8,15 @@ public record BreakdownResponse(
         @Required long count,
         @Required List<TagCount> tags,
         @Nullable List<String> unverifiedTags,
-        @Nullable List<String> unknownTags) {}
+        @Nullable List<String> unknownTags,
+        @Nullable List<String> missingDays,
+        @Nullable String today)
+        implements QueryResponse {
+    public BreakdownResponse(
+            long count,
+            List<TagCount> tags,
+            @Nullable List<String> unverifiedTags,
+            @Nullable List<String> unknownTags) {
+        this(count, tags, unverifiedTags, unknownTags, null, null);
+    }
+}

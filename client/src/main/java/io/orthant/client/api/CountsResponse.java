@@ -7,4 +7,11 @@ import org.jspecify.annotations.Nullable;
 public record CountsResponse(
         @Required long[] counts,
         @Nullable List<String> unverifiedTags,
-        @Nullable List<String> unknownTags) {}
+        @Nullable List<String> unknownTags,
+        @Nullable List<String> missingDays,
+        @Nullable String today)
+        implements QueryResponse {
+    public CountsResponse(long[] counts, @Nullable List<String> unverifiedTags, @Nullable List<String> unknownTags) {
+        this(counts, unverifiedTags, unknownTags, null, null);
+    }
+}

@@ -14,7 +14,20 @@ public record ExportPlan(
         @Nullable List<String> unverifiedTags,
         @Nullable List<String> unknownTags,
         @Nullable String version,
-        @Nullable IdType idType) {
+        @Nullable IdType idType,
+        @Nullable List<String> missingDays,
+        @Nullable String today)
+        implements QueryResponse {
+    public ExportPlan(
+            long count,
+            List<Part> parts,
+            @Nullable List<String> unverifiedTags,
+            @Nullable List<String> unknownTags,
+            @Nullable String version,
+            @Nullable IdType idType) {
+        this(count, parts, unverifiedTags, unknownTags, version, idType, null, null);
+    }
+
     /** A half-open interval and the HTTP URLs of its replicas, the leader first. */
     public record Part(long fromId, @Nullable Long toId, List<String> urls) {}
 }

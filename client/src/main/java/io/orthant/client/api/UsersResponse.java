@@ -9,4 +9,15 @@ public record UsersResponse(
         @Required long[] userIds,
         @JsonInclude(JsonInclude.Include.ALWAYS) @Nullable Long nextId,
         @Nullable List<String> unverifiedTags,
-        @Nullable List<String> unknownTags) {}
+        @Nullable List<String> unknownTags,
+        @Nullable List<String> missingDays,
+        @Nullable String today)
+        implements QueryResponse {
+    public UsersResponse(
+            long[] userIds,
+            @Nullable Long nextId,
+            @Nullable List<String> unverifiedTags,
+            @Nullable List<String> unknownTags) {
+        this(userIds, nextId, unverifiedTags, unknownTags, null, null);
+    }
+}

@@ -1,5 +1,6 @@
 package io.orthant.server.node;
 
+import io.orthant.server.coordinator.definitions.DefinitionCoordinator;
 import io.orthant.server.coordinator.read.QueryCoordinator;
 import io.orthant.server.coordinator.read.fanout.FanOut;
 import io.orthant.server.coordinator.retention.RetentionEnforcer;
@@ -48,6 +49,7 @@ public final class NodeCore {
     private final QueryCoordinator queries;
     private final WriteCoordinator writes;
     private final TagCoordinator tagOperations;
+    private final DefinitionCoordinator definitions;
     private final RetentionEnforcer retention;
 
     public NodeCore(Environment environment, Transport transport, Options options) {
@@ -72,6 +74,7 @@ public final class NodeCore {
             writes = new WriteCoordinator(environment, transport, replicas, view);
         }
         tagOperations = new TagCoordinator(environment, replicas, queries, writes);
+        definitions = new DefinitionCoordinator(environment, replicas, queries, tagOperations);
         retention = new RetentionEnforcer(
                 environment, replicas, new RetentionRules(view, placement.getAdmin()), queries, tagOperations);
     }
@@ -140,5 +143,9 @@ public final class NodeCore {
 
     public TagCoordinator getTagOperations() {
         return tagOperations;
+    }
+
+    public DefinitionCoordinator getDefinitions() {
+        return definitions;
     }
 }

@@ -31,6 +31,8 @@ class FormatVersionTest {
         assertSchemaIsPinned("log", version, new RecordCodec(LogRecords.TYPES));
         assertSchemaIsPinned("log-command", version, new RecordCodec(Command.TYPES));
         assertSchemaIsPinned("log-tags", version, (RecordCodec) readConstant("replica.range.TagImage", "CODEC"));
+        assertSchemaIsPinned(
+                "log-definitions", version, (RecordCodec) readConstant("replica.definitions.CatalogUpdate", "CODEC"));
     }
 
     @Test
@@ -61,9 +63,11 @@ class FormatVersionTest {
         List<Class<? extends Record>> types =
                 Command.TYPES.subList(0, Command.TYPES.indexOf(Command.ApplyWrites.class));
         String commandSchema = new RecordCodec(types).describeSchema();
-        assertThat(removeAlternatives(commandSchema, Set.of("LoadStreams", "MeasureTargets", "FindUnknownUsers")))
+        assertThat(removeAlternatives(
+                        commandSchema, Set.of("LoadStreams", "MeasureTargets", "FindUnknownUsers", "Define")))
                 .isEqualTo(Files.readString(SCHEMA_DIRECTORY.resolve("log-command-3.txt")));
-        assertThat(((RecordCodec) readConstant("replica.range.TagImage", "CODEC")).describeSchema())
+        String imageSchema = ((RecordCodec) readConstant("replica.range.TagImage", "CODEC")).describeSchema();
+        assertThat(removeAlternatives(imageSchema, Set.of("Define")))
                 .isEqualTo(Files.readString(SCHEMA_DIRECTORY.resolve("log-tags-3.txt")));
     }
 
@@ -71,7 +75,7 @@ class FormatVersionTest {
     private static String removeAlternatives(String schema, Set<String> firstRemovedTypes) {
         String remainder = schema;
         for (String type : firstRemovedTypes) {
-            remainder = remainder.replaceFirst(" \\| " + type + "\\([^{}]*}", "}");
+            remainder = remainder.replaceAll(" \\| " + type + "\\b[^{}]*}", "}");
         }
         return remainder;
     }

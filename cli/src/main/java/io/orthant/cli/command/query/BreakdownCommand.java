@@ -2,6 +2,7 @@ package io.orthant.cli.command.query;
 
 import io.orthant.cli.command.support.ConnectionOptions;
 import io.orthant.cli.command.support.QueryArguments;
+import io.orthant.cli.command.support.QueryWarnings;
 import io.orthant.cli.command.support.TableOutput;
 import io.orthant.client.OrthantClient;
 import io.orthant.client.api.BreakdownResponse;
@@ -43,7 +44,7 @@ public final class BreakdownCommand implements Callable<Integer> {
         try (OrthantClient client = connection.connect()) {
             BreakdownResponse response =
                     client.getBreakdown(expression, new TagSelection(prefix, tags, top), query.toOptions());
-            QueryArguments.reportEmptyTags(response.unverifiedTags(), response.unknownTags());
+            QueryWarnings.printWarnings(response);
             output.printTagCounts(response, response.tags());
         }
         return 0;

@@ -2,6 +2,7 @@ package io.orthant.cli.command.query;
 
 import io.orthant.cli.command.support.ConnectionOptions;
 import io.orthant.cli.command.support.QueryArguments;
+import io.orthant.cli.command.support.QueryWarnings;
 import io.orthant.cli.command.support.Terminal;
 import io.orthant.client.OrthantClient;
 import io.orthant.client.api.CountResponse;
@@ -27,7 +28,7 @@ public final class CountCommand implements Callable<Integer> {
     public Integer call() throws IOException {
         try (OrthantClient client = connection.connect()) {
             CountResponse response = client.count(String.join(" ", words), query.toOptions());
-            QueryArguments.reportEmptyTags(response.unverifiedTags(), response.unknownTags());
+            QueryWarnings.printWarnings(response);
             Terminal.printCount(response.count());
         }
         return 0;

@@ -2,6 +2,7 @@ package io.orthant.cli.command.query;
 
 import io.orthant.cli.command.support.ConnectionOptions;
 import io.orthant.cli.command.support.QueryArguments;
+import io.orthant.cli.command.support.QueryWarnings;
 import io.orthant.cli.command.support.TableOutput;
 import io.orthant.client.OrthantClient;
 import io.orthant.client.api.CountsResponse;
@@ -31,7 +32,7 @@ public final class CountsCommand implements Callable<Integer> {
     public Integer call() throws IOException {
         try (OrthantClient client = connection.connect()) {
             CountsResponse response = client.countAll(expressions, query.toOptions());
-            QueryArguments.reportEmptyTags(response.unverifiedTags(), response.unknownTags());
+            QueryWarnings.printWarnings(response);
             output.print(
                     response,
                     List.of("expression", "count"),

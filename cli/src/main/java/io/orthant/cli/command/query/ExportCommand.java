@@ -2,12 +2,14 @@ package io.orthant.cli.command.query;
 
 import io.orthant.cli.command.support.ConnectionOptions;
 import io.orthant.cli.command.support.QueryArguments;
+import io.orthant.cli.command.support.QueryWarnings;
 import io.orthant.cli.command.support.Terminal;
 import io.orthant.client.ErrorCode;
 import io.orthant.client.Export;
 import io.orthant.client.OrthantClient;
 import io.orthant.client.OrthantException;
 import io.orthant.client.api.ExportFormat;
+import io.orthant.client.api.ExportPlan;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.channels.Channels;
@@ -17,7 +19,6 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
-import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.Callable;
@@ -59,9 +60,8 @@ public final class ExportCommand implements Callable<Integer> {
         }
         try (OrthantClient client = connection.connect()) {
             Export export = client.export(expression, query.toOptions());
-            List<String> unverifiedTags = export.getUnverifiedTags();
-            List<String> unknownTags = export.getUnknownTags();
-            QueryArguments.reportEmptyTags(unverifiedTags, unknownTags);
+            ExportPlan firstPlan = export.getPlan();
+            QueryWarnings.printWarnings(firstPlan);
             if (file == null || Set.of("-", "/dev/stdout").contains(file.toString())) {
                 export.writeTo(Terminal.openOutput(), format);
             } else if (Files.exists(file) && !Files.isRegularFile(file)) {
@@ -74,8 +74,8 @@ public final class ExportCommand implements Callable<Integer> {
                 System.err.println("Exported " + Terminal.formatNumber(idCount) + " IDs to " + file);
             }
             // An export that has started again has another plan, which may lack a tag that was dropped meanwhile.
-            if (!unverifiedTags.equals(export.getUnverifiedTags()) || !unknownTags.equals(export.getUnknownTags())) {
-                QueryArguments.reportEmptyTags(export.getUnverifiedTags(), export.getUnknownTags());
+            if (!QueryWarnings.listWarnings(firstPlan).equals(QueryWarnings.listWarnings(export.getPlan()))) {
+                QueryWarnings.printWarnings(export.getPlan());
             }
         }
         return 0;

@@ -2,6 +2,7 @@ package io.orthant.cli.command.query;
 
 import io.orthant.cli.command.support.ConnectionOptions;
 import io.orthant.cli.command.support.QueryArguments;
+import io.orthant.cli.command.support.QueryWarnings;
 import io.orthant.cli.command.support.TableOutput;
 import io.orthant.client.OrthantClient;
 import io.orthant.client.api.OverlapResponse;
@@ -33,7 +34,7 @@ public final class OverlapCommand implements Callable<Integer> {
     public Integer call() throws IOException {
         try (OrthantClient client = connection.connect()) {
             OverlapResponse response = client.getOverlap(expressions, query.toOptions());
-            QueryArguments.reportEmptyTags(response.unverifiedTags(), response.unknownTags());
+            QueryWarnings.printWarnings(response);
             List<List<Object>> rows = new ArrayList<>();
             for (int index = 0; index < expressions.size(); index++) {
                 rows.add(Stream.<Object>concat(

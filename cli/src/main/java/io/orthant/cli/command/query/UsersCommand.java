@@ -2,6 +2,7 @@ package io.orthant.cli.command.query;
 
 import io.orthant.cli.command.support.ConnectionOptions;
 import io.orthant.cli.command.support.QueryArguments;
+import io.orthant.cli.command.support.QueryWarnings;
 import io.orthant.cli.command.support.Terminal;
 import io.orthant.client.OrthantClient;
 import io.orthant.client.api.StringUsersResponse;
@@ -31,7 +32,7 @@ public final class UsersCommand implements Callable<Integer> {
     public Integer call() throws IOException {
         try (OrthantClient client = connection.connect()) {
             StringUsersResponse page = client.listStringUsers(expression, limit, query.toOptions());
-            QueryArguments.reportEmptyTags(page.unverifiedTags(), page.unknownTags());
+            QueryWarnings.printWarnings(page);
             Writer output = Terminal.openWriter();
             for (String userId : page.userIds()) {
                 output.append(userId).append('\n');

@@ -1,12 +1,15 @@
 package io.orthant.cli.command.support;
 
 import io.orthant.client.api.QueryOptions;
-import java.util.List;
+import java.time.LocalDate;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
 /** The options of every query. */
 public final class QueryArguments {
+    public static final String TODAY_DESCRIPTION =
+            "The date for {today}, such as 2027-01-31. Default: the current one in the cluster's time zone.";
+
     @Option(names = "--from-id", paramLabel = "ID", description = "Smallest user ID, inclusive.")
     private long fromId;
 
@@ -16,16 +19,10 @@ public final class QueryArguments {
     @Option(names = "--allow-unknown-tags", description = "Read an unknown tag as empty instead of failing.")
     private boolean allowUnknownTags;
 
-    public QueryOptions toOptions() {
-        return new QueryOptions(fromId, toId, allowUnknownTags, null);
-    }
+    @Option(names = "--today", paramLabel = "DATE", description = TODAY_DESCRIPTION)
+    private @Nullable LocalDate today;
 
-    /** A response has at most one of the two lists. */
-    public static void reportEmptyTags(@Nullable List<String> unverifiedTags, @Nullable List<String> unknownTags) {
-        List<String> tags = unknownTags == null || unknownTags.isEmpty() ? unverifiedTags : unknownTags;
-        if (tags != null && !tags.isEmpty()) {
-            System.err.println("orthant: warning: no reachable range knows these tags, so they were read as empty: "
-                    + String.join(", ", tags));
-        }
+    public QueryOptions toOptions() {
+        return new QueryOptions(fromId, toId, allowUnknownTags, null, today);
     }
 }

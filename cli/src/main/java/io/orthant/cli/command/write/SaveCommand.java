@@ -1,7 +1,7 @@
 package io.orthant.cli.command.write;
 
 import io.orthant.cli.command.support.ConnectionOptions;
-import io.orthant.cli.command.support.QueryArguments;
+import io.orthant.cli.command.support.QueryWarnings;
 import io.orthant.cli.command.support.Terminal;
 import io.orthant.client.OrthantClient;
 import io.orthant.client.api.CountResponse;
@@ -30,7 +30,7 @@ public final class SaveCommand implements Callable<Integer> {
     public Integer call() throws IOException {
         try (OrthantClient client = connection.connect()) {
             CountResponse response = client.saveTagWithDetails(tag, expression, allowUnknownTags);
-            QueryArguments.reportEmptyTags(response.unverifiedTags(), response.unknownTags());
+            QueryWarnings.printWarnings(response);
             Terminal.printCount(response.count());
         }
         return 0;

@@ -35,6 +35,7 @@ import io.orthant.server.coordinator.read.fanout.Dispatcher;
 import io.orthant.server.coordinator.read.fanout.FanOut;
 import io.orthant.server.coordinator.read.protocol.Computation;
 import io.orthant.server.coordinator.read.protocol.Job;
+import io.orthant.server.coordinator.read.protocol.JobResult;
 import io.orthant.server.coordinator.read.protocol.PinnedVersion;
 import io.orthant.server.coordinator.read.protocol.Request;
 import io.orthant.server.coordinator.read.quorum.Query;
@@ -169,11 +170,7 @@ public final class QueryCoordinator {
 
     public CompletableFuture<CountResponse> count(String expression, ReadOptions options) {
         CheckedJob job = CheckedJob.parse(new Computation.Count(expression));
-        return submitJob(
-                job,
-                options,
-                answer -> new CountResponse(
-                        answer.result().values()[0], answer.findUnverifiedTags(), answer.findUnknownTags()));
+        return submitJob(job, options, CheckedJob.Answer::toCountResponse);
     }
 
     public CompletableFuture<CountsResponse> countAll(List<String> expressions, ReadOptions options) {
@@ -183,7 +180,11 @@ public final class QueryCoordinator {
                 job,
                 options,
                 answer -> new CountsResponse(
-                        answer.result().values(), answer.findUnverifiedTags(), answer.findUnknownTags()));
+                        answer.result().values(),
+                        answer.findUnverifiedTags(),
+                        answer.findUnknownTags(),
+                        answer.findMissingDays(),
+                        null));
     }
 
     public CompletableFuture<OverlapResponse> computeOverlap(List<String> expressions, ReadOptions options) {
@@ -192,7 +193,8 @@ public final class QueryCoordinator {
         return submitJob(CheckedJob.parse(new Computation.Overlap(List.copyOf(expressions))), options, answer -> {
             long[][] matrix = new long[size][];
             Arrays.setAll(matrix, row -> Arrays.copyOfRange(answer.result().values(), row * size, (row + 1) * size));
-            return new OverlapResponse(matrix, answer.findUnverifiedTags(), answer.findUnknownTags());
+            return new OverlapResponse(
+                    matrix, answer.findUnverifiedTags(), answer.findUnknownTags(), answer.findMissingDays(), null);
         });
     }
 
@@ -211,7 +213,12 @@ public final class QueryCoordinator {
                 options,
                 sizeListener,
                 (ids, answer) -> new UsersResponse(
-                        ids.toIntegers(), ids.nextId(), answer.findUnverifiedTags(), answer.findUnknownTags()));
+                        ids.toIntegers(),
+                        ids.nextId(),
+                        answer.findUnverifiedTags(),
+                        answer.findUnknownTags(),
+                        answer.findMissingDays(),
+                        null));
     }
 
     /** Like {@link #listUsers}, in a cluster of string IDs. */
@@ -223,7 +230,12 @@ public final class QueryCoordinator {
                 options,
                 sizeListener,
                 (ids, answer) -> new StringUsersResponse(
-                        ids.toStrings(), ids.nextId(), answer.findUnverifiedTags(), answer.findUnknownTags()));
+                        ids.toStrings(),
+                        ids.nextId(),
+                        answer.findUnverifiedTags(),
+                        answer.findUnknownTags(),
+                        answer.findMissingDays(),
+                        null));
     }
 
     private <T> CompletableFuture<T> readUserPage(
@@ -290,10 +302,10 @@ public final class QueryCoordinator {
     }
 
     /**
-     * Evaluates the expression of a save as a trial, and returns its unknown tags.
+     * Evaluates the expression of a save as a trial, and returns its unknown tags and missing days.
      * It fails as a count would, and past the limits of {@link SaveCost}.
      */
-    public CompletableFuture<List<String>> checkSave(String expression, ReadOptions options) {
+    public CompletableFuture<CheckedJob.Answer> checkSave(String expression, ReadOptions options) {
         CheckedJob job = CheckedJob.parse(new Computation.MeasureSave(expression));
         ReadOptions limited = new ReadOptions(
                 options.interval(),
@@ -305,7 +317,7 @@ public final class QueryCoordinator {
                 context -> job.run(context, Query.Mode.BULK, false).thenApply(answer -> {
                     SaveCost.checkHeapLimit(
                             answer.result().tiles(), services.environment().heapBytes());
-                    return answer.unknownTags();
+                    return answer;
                 }));
     }
 
@@ -327,6 +339,20 @@ public final class QueryCoordinator {
                                         tile.evaluation().appliedIndex(),
                                         answer.read().version()))
                                 .toList()));
+    }
+
+    /** Checks the tags of {@code expression} as a count does, and evaluates nothing. */
+    public CompletableFuture<CheckedJob.Answer> checkTags(String expression, ReadOptions options) {
+        CheckedJob job = CheckedJob.parse(new Computation.CheckTags(List.of(expression), null));
+        return submitJob(job, options, answer -> answer);
+    }
+
+    /** Runs a computation that reads no tag, on a fresh version of each range of the interval. */
+    public CompletableFuture<JobResult> readRangeState(Computation computation, Query.Mode mode, ReadOptions options) {
+        return submitRequest(
+                options,
+                mode == Query.Mode.SHARED,
+                context -> context.runJob(new Job(computation), options.interval(), mode));
     }
 
     /** Returns the fence of every range, each from a fresh version. */

@@ -9,17 +9,18 @@ import io.orthant.client.api.CountResponse;
 import io.orthant.client.api.DropResponse;
 import io.orthant.client.api.TagSelection;
 import io.orthant.server.coordinator.read.QueryCoordinator;
+import io.orthant.server.coordinator.read.context.CheckedJob;
 import io.orthant.server.coordinator.read.context.ReadOptions;
 import io.orthant.server.coordinator.write.WriteCoordinator;
 import io.orthant.server.coordinator.write.protocol.WriteOptions;
 import io.orthant.server.replica.range.LocalReplicas;
 import io.orthant.server.replica.tags.TagOperation;
 import io.orthant.server.runtime.Environment;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 import java.util.function.Supplier;
 
@@ -86,26 +87,34 @@ public final class TagCoordinator {
             WriteOptions options,
             Function<TagTransaction, CompletableFuture<Void>> postcondition) {
         TagTransaction transaction = createTransaction(TagOperation.Save.parse(tag, expression), options);
-        List<String> unknownTags = new ArrayList<>();
+        AtomicReference<CheckedJob.Answer> trial = new AtomicReference<>();
         // The trial runs under the locks, so no drop of a source can come between it and the staging.
         return transaction
                 .stageOperation(
                         remaining -> queries.checkSave(expression, createReadOptions(allowsUnknownTags, remaining))
-                                .thenAccept(unknownTags::addAll),
+                                .thenAccept(trial::set),
                         () -> postcondition.apply(transaction))
                 .thenCompose(stagedCount -> transaction
                         .commitOperation()
                         .thenCompose(isOwnCommit -> isOwnCommit
                                 ? CompletableFuture.completedFuture(stagedCount)
                                 : countSavedTag(tag, transaction.getRemainingTimeout())))
-                .thenCompose(count -> allowsUnknownTags && !transaction.isAdmitted()
+                .thenCompose(count -> !transaction.isAdmitted()
                         // An earlier attempt has committed, so this one has run no trial.
-                        ? queries.checkSave(expression, createReadOptions(true, transaction.getRemainingTimeout()))
-                                .thenAccept(unknownTags::addAll)
+                        ? queries.checkTags(expression, createReadOptions(true, transaction.getRemainingTimeout()))
+                                .thenAccept(trial::set)
                                 .exceptionallyCompose(TagFailure.COMMITTED::translateFailure)
                                 .thenApply(_ -> count)
                         : CompletableFuture.completedFuture(count))
-                .thenApply(count -> new CountResponse(count, null, unknownTags.isEmpty() ? null : unknownTags));
+                .thenApply(count -> {
+                    CheckedJob.Answer answer = Objects.requireNonNull(trial.get());
+                    return new CountResponse(
+                            count,
+                            null,
+                            allowsUnknownTags ? answer.findUnknownTags() : null,
+                            answer.findMissingDays(),
+                            null);
+                });
     }
 
     /** Returns the number of dropped tags, or {@link DropResponse#UNKNOWN_COUNT} if another attempt has committed. */
@@ -139,6 +148,16 @@ public final class TagCoordinator {
                 .thenCompose(
                         commits -> commits ? transaction.commitOperation() : CompletableFuture.completedFuture(false))
                 .whenComplete((_, _) -> transaction.abortOperation());
+    }
+
+    /** Applies the encoded {@code CatalogUpdate} that {@code planner} returns. It runs under the lock of the definitions. */
+    public CompletableFuture<Void> changeDefinitions(
+            WriteOptions options, Function<WriteOptions, CompletableFuture<String>> planner) {
+        TagTransaction transaction = createTransaction(TagOperation.Define.UNPLANNED, options);
+        return transaction
+                .stagePlannedOperation(remaining -> planner.apply(remaining).thenApply(TagOperation.Define::new))
+                .thenCompose(_ -> transaction.commitOperation())
+                .thenAccept(_ -> {});
     }
 
     /** Starts a replace. The caller must commit or abort it, because {@code targets} stay locked until then. */

@@ -59,7 +59,7 @@ final class TagTransaction {
     }
 
     CompletableFuture<Long> stageOperation() {
-        return lockAndRun(this::stageInAllRanges);
+        return lockAndRun(() -> stageInAllRanges(operation));
     }
 
     /**
@@ -71,13 +71,18 @@ final class TagTransaction {
             Supplier<CompletableFuture<Void>> postcondition) {
         return lockAndRun(() -> precondition
                 .apply(getRemainingTimeout())
-                .thenCompose(_ -> stageInAllRanges())
+                .thenCompose(_ -> stageInAllRanges(operation))
                 .thenCompose(reply -> postcondition.get().thenApply(_ -> reply)));
     }
 
     /** Like {@link #stageOperation()}, and runs {@code read} under the locks, at the same time as the staging. */
     CompletableFuture<Long> stageOperationBeside(Supplier<CompletableFuture<Void>> read) {
-        return lockAndRun(() -> stageInAllRanges().thenCombine(read.get(), (reply, _) -> reply));
+        return lockAndRun(() -> stageInAllRanges(operation).thenCombine(read.get(), (reply, _) -> reply));
+    }
+
+    /** Takes the locks, and stages the operation that {@code planner} returns for the remaining timeout. */
+    CompletableFuture<Long> stagePlannedOperation(Function<WriteOptions, CompletableFuture<TagOperation>> planner) {
+        return lockAndRun(() -> planner.apply(getRemainingTimeout()).thenCompose(this::stageInAllRanges));
     }
 
     private CompletableFuture<Long> lockAndRun(Supplier<CompletableFuture<Long>> staging) {
@@ -232,10 +237,10 @@ final class TagTransaction {
         });
     }
 
-    private CompletableFuture<Long> stageInAllRanges() {
+    private CompletableFuture<Long> stageInAllRanges(TagOperation staged) {
         // With the client's producer, each range orders the operation among that producer's other requests.
         return writes.applyTagStep(
-                        new TagStep.Stage(admission.operationId(), operation),
+                        new TagStep.Stage(admission.operationId(), staged),
                         new WriteOptions(
                                 options.producerId(),
                                 options.sequence(),

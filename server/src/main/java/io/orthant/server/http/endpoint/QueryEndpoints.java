@@ -54,7 +54,8 @@ public final class QueryEndpoints {
             List<PlanPart> parts,
             IdType idType,
             @Nullable List<String> unverifiedTags,
-            @Nullable List<String> unknownTags) {}
+            @Nullable List<String> unknownTags,
+            @Nullable List<String> missingDays) {}
 
     private record PlanPart(
             long fromId,
@@ -280,6 +281,7 @@ public final class QueryEndpoints {
                 parts,
                 view.getIdType(),
                 plan.unverifiedTags().isEmpty() ? null : plan.unverifiedTags(),
-                plan.unknownTags().isEmpty() ? null : plan.unknownTags());
+                plan.unknownTags().isEmpty() ? null : plan.unknownTags(),
+                plan.missingDays().isEmpty() ? null : plan.missingDays());
     }
 }

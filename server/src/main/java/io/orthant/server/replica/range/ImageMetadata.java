@@ -1,41 +1,50 @@
 package io.orthant.server.replica.range;
 
+import io.orthant.server.replica.definitions.RangeDefinitions;
 import java.util.AbstractMap;
 import java.util.Collections;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
 
 /**
- * The metadata of a {@link RangeImage}, which encodes its {@link TagImage} only while it is read. Every range keeps its last
+ * The metadata of a {@link RangeImage}, which encodes its {@link TagImage} and definitions only while it is read. Every range keeps its last
  * image on the heap, and the encoding would hold a separate copy of the same tag names for each. Immutable.
  */
 public final class ImageMetadata extends AbstractMap<String, String> {
     private final Map<String, String> plainEntries;
     private final TagImage tags;
+    private final RangeDefinitions definitions;
     private volatile long tagBytes = -1;
 
-    public ImageMetadata(Map<String, String> plainEntries, TagImage tags) {
+    public ImageMetadata(Map<String, String> plainEntries, TagImage tags, RangeDefinitions definitions) {
         this.plainEntries = plainEntries;
         this.tags = tags;
+        this.definitions = definitions;
     }
 
     public static ImageMetadata copyOf(Map<String, String> metadata) {
         if (metadata instanceof ImageMetadata decoded) {
             return decoded;
         }
-        Map<String, String> entries = new TreeMap<>(metadata);
+        NavigableMap<String, String> entries = new TreeMap<>(metadata);
         TagImage tags = TagImage.takeFrom(entries);
-        return new ImageMetadata(Collections.unmodifiableMap(entries), tags);
+        RangeDefinitions definitions = RangeDefinitions.takeFrom(entries);
+        return new ImageMetadata(Collections.unmodifiableMap(entries), tags, definitions);
     }
 
-    /** Returns the entries other than that of the tags. */
+    /** Returns the entries other than those of the tags and the definitions. */
     public Map<String, String> getPlainEntries() {
         return plainEntries;
     }
 
     public TagImage getTags() {
         return tags;
+    }
+
+    public RangeDefinitions getDefinitions() {
+        return definitions;
     }
 
     long getTagBytes() {
@@ -47,6 +56,8 @@ public final class ImageMetadata extends AbstractMap<String, String> {
 
     @Override
     public Set<Entry<String, String>> entrySet() {
-        return Collections.unmodifiableMap(tags.addTo(plainEntries)).entrySet();
+        Map<String, String> entries = tags.addTo(plainEntries);
+        definitions.writeTo(entries);
+        return Collections.unmodifiableMap(entries).entrySet();
     }
 }

@@ -166,6 +166,7 @@ public sealed interface Operation {
                 switch (this) {
                     case ChangeTags(TagStep.Begin begin) -> begin.operation().estimateEncodedBytes();
                     case ChangeTags(TagStep.Stage stage) -> stage.operation().estimateEncodedBytes();
+                    case Restore(long _, RestoreStep.LoadDefinitions(String update)) -> update.length();
                     default -> 0;
                 });
     }

@@ -54,6 +54,7 @@ public record RangeImage(
     public long estimateEncodedBytes() {
         return ProducerList.copyOf(producers).getEncodedBytes()
                 + ImageMetadata.copyOf(metadata).getTagBytes()
+                + ImageMetadata.copyOf(metadata).getDefinitions().estimateEncodedBytes()
                 + StreamTable.getEncodedBytes(ImageMetadata.copyOf(metadata).getPlainEntries());
     }
 

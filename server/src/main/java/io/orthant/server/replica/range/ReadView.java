@@ -2,6 +2,7 @@ package io.orthant.server.replica.range;
 
 import io.orthant.bitmap.storage.RangeVersion;
 import io.orthant.bitmap.storage.TagSwitch;
+import io.orthant.server.replica.definitions.Catalog;
 import io.orthant.server.replica.streams.StreamTable;
 import io.orthant.server.replica.tags.TagChange;
 import io.orthant.server.replica.tags.TagOperationRegistry;
@@ -31,6 +32,7 @@ public record ReadView(
         TagVersions tagVersions,
         TagOperationRegistry tagRegistry,
         StreamTable streams,
+        Catalog catalog,
         long clockMillis) {
     /** Returns the tags, and throws unless this view comes from a lease. */
     public RangeVersion data() {
@@ -52,7 +54,16 @@ public record ReadView(
         }
         RangeVersion switched = switches.isEmpty() ? data().retain() : data().withSwitchedTags(switches);
         return new ReadView(
-                descriptor, appliedIndex, leaderTerm, switched, metadata, versions, tagRegistry, streams, clockMillis);
+                descriptor,
+                appliedIndex,
+                leaderTerm,
+                switched,
+                metadata,
+                versions,
+                tagRegistry,
+                streams,
+                catalog,
+                clockMillis);
     }
 
     public ReadView withoutData() {
@@ -69,11 +80,21 @@ public record ReadView(
                 tagVersions,
                 tagRegistry,
                 streams,
+                catalog,
                 clockMillis);
     }
 
     public ReadView withLeaderTerm(long term) {
         return new ReadView(
-                descriptor, appliedIndex, term, leasedData, metadata, tagVersions, tagRegistry, streams, clockMillis);
+                descriptor,
+                appliedIndex,
+                term,
+                leasedData,
+                metadata,
+                tagVersions,
+                tagRegistry,
+                streams,
+                catalog,
+                clockMillis);
     }
 }

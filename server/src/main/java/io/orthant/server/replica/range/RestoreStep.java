@@ -22,4 +22,7 @@ public sealed interface RestoreStep {
 
     /** Stores those of the backup's stream positions that lie inside the range. It is admitted like a {@link Load}. */
     record LoadStreams(List<StreamSegment> segments) implements RestoreStep {}
+
+    /** Stages an encoded {@code CatalogUpdate}, which takes effect with the loaded data. It is admitted like a {@link Load}. */
+    record LoadDefinitions(String update) implements RestoreStep {}
 }

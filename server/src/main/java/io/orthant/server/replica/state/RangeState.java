@@ -13,6 +13,8 @@ import io.orthant.bitmap.storage.SuppressionList;
 import io.orthant.client.api.StreamSegment;
 import io.orthant.raft.Entry;
 import io.orthant.server.codec.RecordCodec;
+import io.orthant.server.replica.definitions.Catalog;
+import io.orthant.server.replica.definitions.RangeDefinitions;
 import io.orthant.server.replica.range.Command;
 import io.orthant.server.replica.range.ImageMetadata;
 import io.orthant.server.replica.range.Operation;
@@ -55,9 +57,12 @@ public final class RangeState {
         record SplitOff(List<RangeState> rightHalves) implements Result {}
 
         /** Its receiver must release {@code version}. */
-        record DigestDue(RangeVersion version, TagImage tags, StreamTable streams) implements Result {
+        record DigestDue(RangeVersion version, TagImage tags, StreamTable streams, Catalog catalog) implements Result {
             public long computeDigest() {
-                return version.computeDigest(SlicedThread::yieldIfDue) + tags.computeDigest() + streams.computeDigest();
+                return version.computeDigest(SlicedThread::yieldIfDue)
+                        + tags.computeDigest()
+                        + streams.computeDigest()
+                        + catalog.hashCode();
             }
         }
     }
@@ -76,6 +81,7 @@ public final class RangeState {
     private RangeDescriptor descriptor;
     private Map<String, String> metadata;
     private StreamTable streams;
+    private RangeDefinitions definitions;
     private TermHistory termHistory;
     private long index;
     private long term;
@@ -90,6 +96,7 @@ public final class RangeState {
         registrar = new TagRegistrar(tags.registry(), producers);
         metadata = StreamTable.removeFrom(TermHistory.removeFrom(imageMetadata.getPlainEntries()));
         streams = StreamTable.readFrom(imageMetadata.getPlainEntries());
+        definitions = imageMetadata.getDefinitions();
         termHistory = TermHistory.readFrom(imageMetadata.getPlainEntries());
         index = image.index();
         term = image.term();
@@ -146,6 +153,7 @@ public final class RangeState {
                 stager.getVersions(),
                 registrar.getRegistry(),
                 streams,
+                definitions.catalog(),
                 producers.getClockMillis());
     }
 
@@ -179,7 +187,8 @@ public final class RangeState {
                 yield DONE;
             }
             case Command.CompareDigests() ->
-                new Result.DigestDue(store.getVersion().retain(), createTagImage(descriptor), streams);
+                new Result.DigestDue(
+                        store.getVersion().retain(), createTagImage(descriptor), streams, definitions.catalog());
         };
     }
 
@@ -267,7 +276,7 @@ public final class RangeState {
 
     /** Applies a step whose repetition does no harm. */
     private Result applyTagStep(TagStep step) {
-        return switch (step) {
+        Result result = switch (step) {
             case TagStep.RegistryStep registryStep ->
                 new Result.Completed(Outcome.DONE, registrar.applyStep(registryStep));
             case TagStep.Stage stage -> new Result.Completed(Outcome.DONE, stager.stageOperation(stage));
@@ -275,6 +284,8 @@ public final class RangeState {
             case TagStep.MeasureTargets measure -> stager.measureTargets(measure);
             case TagStep.StageMembers _ -> throw new IllegalArgumentException(step + " needs deduplication");
         };
+        definitions = definitions.applyStep(step, stager.getVersions());
+        return result;
     }
 
     /** Applies an operation that must take effect at most once, and returns its count. */
@@ -319,6 +330,7 @@ public final class RangeState {
             store = RangeStore.create(store.getHeap(), descriptor.interval());
             stager = new TagStager(stager.getVersions(), store);
             streams = StreamTable.EMPTY;
+            definitions = definitions.withResolved(RangeDefinitions.RESTORE_ID, false);
         }
         if (step instanceof RestoreStep.Load(byte[] batch)) {
             store.apply(UpdateBatch.wrap(batch));
@@ -327,9 +339,13 @@ public final class RangeState {
             streams = streams.withSegments(
                     StreamTable.EMPTY.withSegments(segments).listSegments("", descriptor.interval()));
         }
+        if (step instanceof RestoreStep.LoadDefinitions(String update)) {
+            definitions = definitions.withStaged(RangeDefinitions.RESTORE_ID, update);
+        }
         metadata = next.mergeInto(metadata);
         if (!fence.isOpen() && next.isOpen()) {
             metadata = RestoreFence.writeOpeningClock(metadata, producers.getClockMillis());
+            definitions = definitions.withResolved(RangeDefinitions.RESTORE_ID, true);
         }
         return DONE;
     }
@@ -406,7 +422,8 @@ public final class RangeState {
                 producers.getProducers(),
                 new ImageMetadata(
                         termHistory.writeTo(streams.writeTo(metadata, imageDescriptor.interval())),
-                        createTagImage(imageDescriptor)),
+                        createTagImage(imageDescriptor),
+                        definitions),
                 List.of());
     }
 

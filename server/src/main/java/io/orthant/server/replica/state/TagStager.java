@@ -77,14 +77,14 @@ public final class TagStager {
             switch (operation) {
                 case TagOperation.Save save -> store.stageTag(save.tag(), Plan.compile(save.parseExpression()));
                 case TagOperation.Replace(TagSet targets) -> stageEmptyTags(targets);
-                case TagOperation.Drop _, TagOperation.DropIdle _ -> {}
+                case TagOperation.Drop _, TagOperation.DropIdle _, TagOperation.Define _ -> {}
             }
         }
         // Counted anew for a duplicate too: a remembered count would be wrong after a split.
         return switch (operation) {
             case TagOperation.Save save -> store.countStagedMembers(save.tag());
             case TagOperation.DropIdle drop -> store.countActiveTags(drop.targets(), drop.maxIdleSeconds());
-            case TagOperation.Replace _, TagOperation.Drop _ -> 0;
+            case TagOperation.Replace _, TagOperation.Drop _, TagOperation.Define _ -> 0;
         };
     }
 

@@ -7,7 +7,7 @@ import io.orthant.bitmap.expression.ExpressionParser;
 import io.orthant.bitmap.expression.TagSet;
 import java.util.Collection;
 
-/** A change of whole tags in all ranges. */
+/** A change of whole tags, or of the definitions, in all ranges. */
 public sealed interface TagOperation {
     TagSet targets();
 
@@ -49,17 +49,31 @@ public sealed interface TagOperation {
     /** A drop whose coordinator commits it only if no range has added to or replaced a target in the last {@code maxIdleSeconds}. */
     record DropIdle(TagSet targets, long maxIdleSeconds) implements TagOperation {}
 
+    /** Applies an encoded {@code CatalogUpdate}. It changes no tag, and waits only for other operations of this kind. */
+    record Define(String update) implements TagOperation {
+        /** What a coordinator locks, since it plans the update under the lock. */
+        public static final Define UNPLANNED = new Define("");
+
+        @Override
+        public TagSet targets() {
+            return TagSet.EMPTY;
+        }
+    }
+
     /**
      * Returns whether two attempts of one request may drive this operation together, as when a client hedges. Those of a
-     * replace would mix their inputs, so the later one aborts the earlier.
+     * replace would mix their inputs, and those of a definition their plans, so the later one aborts the earlier.
      */
     default boolean isSharable() {
-        return !(this instanceof Replace);
+        return !(this instanceof Replace || this instanceof Define);
     }
 
     /** Returns whether one of the two writes what the other reads or writes, so that they must run in turn. */
     default boolean conflictsWith(TagOperation other) {
-        return targets().overlaps(other.targets()) || readsResultOf(other) || other.readsResultOf(this);
+        return targets().overlaps(other.targets())
+                || readsResultOf(other)
+                || other.readsResultOf(this)
+                || (this instanceof Define && other instanceof Define);
     }
 
     /** Returns whether the operation is too large to be logged at each poll for its locks, or by all open operations at once. */
@@ -70,9 +84,11 @@ public sealed interface TagOperation {
     /** Returns about the size of this operation in a message or a log entry. */
     default long estimateEncodedBytes() {
         return estimateEncodedBytes(targets())
-                + (this instanceof Save save
-                        ? ByteBufUtil.utf8Bytes(save.expression()) + estimateEncodedBytes(save.sources())
-                        : 0);
+                + switch (this) {
+                    case Save save -> ByteBufUtil.utf8Bytes(save.expression()) + estimateEncodedBytes(save.sources());
+                    case Define(String update) -> update.length();
+                    case Replace _, Drop _, DropIdle _ -> 0;
+                };
     }
 
     static long estimateEncodedBytes(TagSet tags) {

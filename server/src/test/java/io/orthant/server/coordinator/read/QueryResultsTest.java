@@ -458,6 +458,45 @@ class QueryResultsTest {
                 .isEmpty();
     }
 
+    @Test
+    void responsesListTheMissingDaysOfDateRanges() {
+        addUsers("d:2027-02-27", 1);
+        addUsers("d:2027-03-01T17:30", 3 * RANGE_SIZE);
+        addUsers("e:2027-02-28:x", 2);
+        addUsers("e:2027-03-01:xy", 3);
+        String window = "ANY(d:2027-02-26 TO d:2027-03-02)";
+        List<String> expected = List.of("d:2027-02-26", "d:2027-02-28", "d:2027-03-02");
+        ReadOptions allowing = new ReadOptions(IdInterval.ALL, true, 5_000);
+
+        assertThat(simulation.awaitResult(queries.count(window, EVERYWHERE)))
+                .isEqualTo(new CountResponse(2, null, null, expected, null));
+        assertThat(simulation.awaitResult(queries.count("x OR " + window, allowing)))
+                .isEqualTo(new CountResponse(2, null, List.of("x"), expected, null));
+        assertThat(simulation
+                        .awaitResult(queries.countAll(
+                                List.of(
+                                        "ANY(e:2027-02-28:x TO e:2027-03-01:x)",
+                                        "ANY(d:2027-02-27 TO d:2027-02-28)",
+                                        "ANY(d:2027-02-28 TO d:2027-03-01)"),
+                                EVERYWHERE))
+                        .missingDays())
+                .containsExactly("e:2027-03-01:x", "d:2027-02-28");
+        assertThat(simulation
+                        .awaitResult(queries.computeBreakdown(window, new TagSelection("e:", null, null), EVERYWHERE))
+                        .missingDays())
+                .isEqualTo(expected);
+        assertThat(simulation
+                        .awaitResult(queries.planExport(window, EVERYWHERE))
+                        .missingDays())
+                .isEqualTo(expected);
+        assertThat(simulation.awaitResult(queries.count(
+                        "ANY(d:2027-02-27 TO d:2027-02-27, d:2000-01-01 TO d:2027-03-31, d:2027-02-01 TO d:2027-02-31)",
+                        EVERYWHERE)))
+                .as("a complete range, one with an open end, and one that ends at no date")
+                .isEqualTo(new CountResponse(2, null, null));
+        cluster.awaitError(queries.count("x OR " + window, EVERYWHERE), ErrorCode.UNKNOWN_TAG);
+    }
+
     private void addUsers(String tag, long... userIds) {
         cluster.addUsers(tag, userIds);
         Arrays.stream(userIds).forEach(model.computeIfAbsent(tag, _ -> new TreeSet<>())::add);

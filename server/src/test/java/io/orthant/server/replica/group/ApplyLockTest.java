@@ -10,6 +10,7 @@ import io.orthant.bitmap.storage.RangeStore;
 import io.orthant.bitmap.storage.TagKey;
 import io.orthant.raft.Configuration;
 import io.orthant.raft.Identity;
+import io.orthant.server.replica.definitions.Catalog;
 import io.orthant.server.replica.range.RangeDescriptor;
 import io.orthant.server.replica.range.ReadView;
 import io.orthant.server.replica.range.ViewLease;
@@ -147,6 +148,7 @@ class ApplyLockTest {
                 TagVersions.EMPTY,
                 TagOperationRegistry.EMPTY,
                 StreamTable.EMPTY,
+                Catalog.EMPTY,
                 0);
     }
 }

@@ -115,7 +115,9 @@ public record TagReport(CheckedJob check, Request.TagQuery query) {
                                     result.totals().audienceCount(),
                                     largest,
                                     result.answer().findUnverifiedTags(),
-                                    result.answer().findUnknownTags());
+                                    result.answer().findUnknownTags(),
+                                    result.answer().findMissingDays(),
+                                    null);
                         },
                         context.getBulkExecutor());
     }

@@ -2,10 +2,13 @@ package io.orthant.server.coordinator.read.context;
 
 import io.orthant.bitmap.IdInterval;
 import io.orthant.bitmap.expression.Expression;
+import io.orthant.bitmap.expression.ExpressionExpander;
 import io.orthant.bitmap.expression.ExpressionParser;
 import io.orthant.bitmap.expression.TagNames;
 import io.orthant.client.ErrorCode;
 import io.orthant.client.OrthantException;
+import io.orthant.client.api.CountResponse;
+import io.orthant.server.coordinator.read.protocol.CheckedDays;
 import io.orthant.server.coordinator.read.protocol.Computation;
 import io.orthant.server.coordinator.read.protocol.CostClass;
 import io.orthant.server.coordinator.read.protocol.Job;
@@ -27,7 +30,7 @@ import org.jspecify.annotations.Nullable;
  * @param operands those to check
  * @param costClass the class of the first attempt
  */
-public record CheckedJob(Job job, List<Operand> operands, CostClass costClass) {
+public record CheckedJob(Job job, List<Operand> operands, CheckedDays days, CostClass costClass) {
     /** About six typical counts. */
     private static final int MAX_CHEAP_OPERAND_COUNT = 128;
 
@@ -35,7 +38,7 @@ public record CheckedJob(Job job, List<Operand> operands, CostClass costClass) {
     private static final int OPERANDS_PER_SAMPLE = 60;
 
     /** Bounds a frame, which every node parses. One expression of 10,000 names of 100 characters fits. */
-    private static final int MAX_TEXT_LENGTH = 1 << 20;
+    private static final int MAX_TEXT_LENGTH = ExpressionExpander.MAX_TEXT_LENGTH;
 
     private static final int MAX_CHEAP_TEXT_LENGTH = 8 << 10;
 
@@ -51,8 +54,13 @@ public record CheckedJob(Job job, List<Operand> operands, CostClass costClass) {
     /**
      * @param unverifiedTags the operands that only unavailable ranges outside the interval might know
      * @param unknownTags the operands that were read as empty because the request allows unknown tags
+     * @param missingDays the tags of the {@link CheckedDays} that no range of the interval has
      */
-    public record Answer(ConsistentRead.Result read, List<String> unverifiedTags, List<String> unknownTags) {
+    public record Answer(
+            ConsistentRead.Result read,
+            List<String> unverifiedTags,
+            List<String> unknownTags,
+            List<String> missingDays) {
         public JobResult result() {
             return read.jobResult();
         }
@@ -64,6 +72,15 @@ public record CheckedJob(Job job, List<Operand> operands, CostClass costClass) {
 
         public @Nullable List<String> findUnknownTags() {
             return unknownTags.isEmpty() ? null : unknownTags;
+        }
+
+        public @Nullable List<String> findMissingDays() {
+            return missingDays.isEmpty() ? null : missingDays;
+        }
+
+        public CountResponse toCountResponse() {
+            return new CountResponse(
+                    result().values()[0], findUnverifiedTags(), findUnknownTags(), findMissingDays(), null);
         }
     }
 
@@ -79,11 +96,12 @@ public record CheckedJob(Job job, List<Operand> operands, CostClass costClass) {
         List<Expression> expressions =
                 texts.stream().map(ExpressionParser::parse).toList();
         List<Operand> operands = Operand.listAll(expressions);
-        Job job = new Job(computation, operands.size());
+        CheckedDays days = CheckedDays.of(operands);
+        Job job = new Job(computation, operands.size() + days.dayCount());
         boolean isCheap = estimateCost(expressions) + job.getValueCount() <= MAX_CHEAP_OPERAND_COUNT
                 && textLength <= MAX_CHEAP_TEXT_LENGTH
                 && operands.stream().allMatch(Operand::isTag);
-        return new CheckedJob(job, operands, isCheap ? CostClass.NARROW : CostClass.BULK);
+        return new CheckedJob(job, operands, days, isCheap ? CostClass.NARROW : CostClass.BULK);
     }
 
     /** Returns the work of {@code expressions} in operands, of which each occurrence counts. */
@@ -100,7 +118,7 @@ public record CheckedJob(Job job, List<Operand> operands, CostClass costClass) {
     }
 
     public CheckedJob withoutCheck() {
-        return new CheckedJob(new Job(job.computation()), List.of(), costClass);
+        return new CheckedJob(new Job(job.computation()), List.of(), CheckedDays.NONE, costClass);
     }
 
     /** Returns whether the first attempt may share frames with others, which then wait for it. */
@@ -143,7 +161,7 @@ public record CheckedJob(Job job, List<Operand> operands, CostClass costClass) {
                                         : ErrorCode.TAG_INCOMPLETE);
                     }
                     if (read.jobResult().missingOperands().length == 0) {
-                        return CompletableFuture.completedFuture(new Answer(read, List.of(), List.of()));
+                        return CompletableFuture.completedFuture(new Answer(read, List.of(), List.of(), List.of()));
                     }
                     return verifyMissing(reader, read, attemptCount).whenComplete((_, failure) -> {
                         if (failure != null) {
@@ -157,8 +175,9 @@ public record CheckedJob(Job job, List<Operand> operands, CostClass costClass) {
             ConsistentRead reader, ConsistentRead.Result read, int attemptCount) {
         ReadContext context = reader.context();
         List<Operand> missing = selectMissing(operands, read.jobResult());
-        if (context.options().allowsUnknownTags()
-                && context.options().interval().equals(IdInterval.ALL)) {
+        if (missing.isEmpty()
+                || (context.options().allowsUnknownTags()
+                        && context.options().interval().equals(IdInterval.ALL))) {
             return createAnswer(context, read, missing, read.jobResult());
         }
         // The check gets half of the remaining time, so that ranges outside the interval cannot fail the query (P4).
@@ -185,12 +204,14 @@ public record CheckedJob(Job job, List<Operand> operands, CostClass costClass) {
                 });
     }
 
-    private static CompletableFuture<Answer> createAnswer(
+    private CompletableFuture<Answer> createAnswer(
             ReadContext context, ConsistentRead.Result read, List<Operand> missing, JobResult check) {
         List<String> names = missing.stream().map(Operand::getName).toList();
+        List<String> missingDays =
+                days.listMissingTags(BitSet.valueOf(read.jobResult().missingOperands()), operands.size());
         boolean isComplete = check.status() == JobResult.Status.COMPLETE;
         if (missing.isEmpty() || (isComplete && context.options().allowsUnknownTags())) {
-            return CompletableFuture.completedFuture(new Answer(read, List.of(), names));
+            return CompletableFuture.completedFuture(new Answer(read, List.of(), names, missingDays));
         }
         if (isComplete) {
             return rejectUnknown(context, missing);
@@ -199,11 +220,12 @@ public record CheckedJob(Job job, List<Operand> operands, CostClass costClass) {
         if (context.options().interval().equals(IdInterval.ALL)) {
             throw context.createFailure(check);
         }
-        return CompletableFuture.completedFuture(new Answer(read, names, List.of()));
+        return CompletableFuture.completedFuture(new Answer(read, names, List.of(), missingDays));
     }
 
     private static List<Operand> selectMissing(List<Operand> operands, JobResult result) {
         return BitSet.valueOf(result.missingOperands()).stream()
+                .takeWhile(index -> index < operands.size())
                 .mapToObj(operands::get)
                 .toList();
     }

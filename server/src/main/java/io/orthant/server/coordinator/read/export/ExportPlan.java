@@ -11,7 +11,12 @@ import java.util.stream.Stream;
 
 /** The ranges in which an audience has users, in ascending order, for a client that fetches them from their replicas. */
 public record ExportPlan(
-        long count, List<Part> parts, List<String> unverifiedTags, List<String> unknownTags, ReadVersion version) {
+        long count,
+        List<Part> parts,
+        List<String> unverifiedTags,
+        List<String> unknownTags,
+        List<String> missingDays,
+        ReadVersion version) {
     /** {@code nodeIds} are the voters of the range, starting with one that has just evaluated it. */
     public record Part(IdInterval interval, long count, List<String> nodeIds) {}
 
@@ -35,6 +40,7 @@ public record ExportPlan(
                 parts,
                 answer.unverifiedTags(),
                 answer.unknownTags(),
+                answer.missingDays(),
                 answer.read().version());
     }
 }

@@ -17,6 +17,7 @@ public sealed interface Computation {
             case Overlap(List<String> expressions) -> expressions.size() * expressions.size();
             case MeasureSave _ -> 1;
             case ReadFence _ -> RestoreFence.getValueCount();
+            case ReadCatalog _ -> 2;
             case ReadIdleTimes _ -> ReadIdleTimes.PAGE_SIZE;
             case CheckTags _, SuggestTags _ -> 0;
         };
@@ -66,5 +67,15 @@ public sealed interface Computation {
     record ReadIdleTimes(String prefix, String fromTag) implements Computation {
         /** Keeps the replies of 1,000 ranges within some tens of MB. */
         public static final int PAGE_SIZE = 512;
+    }
+
+    /**
+     * Two values: 1 if the range's catalog of definitions is newer than {@code knownVersion}, and its version.
+     *
+     * @param includesCatalog whether a newer catalog is returned, encoded, in place of tag names
+     */
+    record ReadCatalog(long knownVersion, boolean includesCatalog) implements Computation {
+        public static final int IS_NEWER_INDEX = 0;
+        public static final int VERSION_INDEX = 1;
     }
 }

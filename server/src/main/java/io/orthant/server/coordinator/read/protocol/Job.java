@@ -6,7 +6,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * One attempt of a query: its computation, and the version on which each range runs it.
  *
- * @param operandCount the size of {@link Operand#listAll} of the expressions, or 0 to skip the check for missing tags
+ * @param operandCount the size of {@link Operand#listAll} of the expressions, optionally plus their {@link CheckedDays}; or 0 to
+ *     skip the check for missing tags
  * @param pinId unless {@link #NO_PIN}, evaluators keep the evaluated versions under this ID for later requests
  * @param committedIds ascending; a range that has only staged one of these operations reads its staged copies
  * @param limit unless null, a range that has passed it reads a replaced version if it keeps one. The job must have a frame of its own

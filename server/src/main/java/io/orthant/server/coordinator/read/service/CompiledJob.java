@@ -4,6 +4,7 @@ import io.orthant.bitmap.evaluation.Plan;
 import io.orthant.bitmap.expression.Expression;
 import io.orthant.bitmap.expression.ExpressionParser;
 import io.orthant.bitmap.expression.TagSet;
+import io.orthant.server.coordinator.read.protocol.CheckedDays;
 import io.orthant.server.coordinator.read.protocol.Computation;
 import io.orthant.server.coordinator.read.protocol.Job;
 import io.orthant.server.coordinator.read.protocol.Operand;
@@ -11,7 +12,7 @@ import java.util.ArrayList;
 import java.util.List;
 
 /** A job with a plan for each expression, and all that it reads. Immutable. */
-record CompiledJob(Job job, List<Plan> plans, List<Operand> operands, boolean readsKnownUsers) {
+record CompiledJob(Job job, List<Plan> plans, List<Operand> operands, CheckedDays days, boolean readsKnownUsers) {
     /** The Java heap of an expression's tree, plan and operands, for one with names of a single character. */
     private static final long BYTES_PER_CHARACTER = 64;
 
@@ -30,7 +31,9 @@ record CompiledJob(Job job, List<Plan> plans, List<Operand> operands, boolean re
         boolean readsKnownUsers = plans.isEmpty()
                 ? !expressions.isEmpty() && Plan.compile(expressions.getFirst()).readsKnownUsers()
                 : plans.stream().anyMatch(Plan::readsKnownUsers);
-        return new CompiledJob(job, plans, Operand.listAll(expressions), readsKnownUsers);
+        List<Operand> operands = Operand.listAll(expressions);
+        CheckedDays days = job.operandCount() > operands.size() ? CheckedDays.of(operands) : CheckedDays.NONE;
+        return new CompiledJob(job, plans, operands, days, readsKnownUsers);
     }
 
     /** Returns the operands that are looked up for the check for missing tags. */

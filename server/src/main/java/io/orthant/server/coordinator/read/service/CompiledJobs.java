@@ -126,10 +126,20 @@ final class CompiledJobs {
                     System.arraycopy(fence, 0, values, valueIndex, fence.length);
                 }
                 case Computation.ReadIdleTimes page -> tagNames = readIdleTimes(page, view, values, offset);
+                case Computation.ReadCatalog(long knownVersion, boolean includesCatalog) -> {
+                    boolean isNewer = view.catalog().getVersion() > knownVersion;
+                    values[offset + Computation.ReadCatalog.IS_NEWER_INDEX] = isNewer ? 1 : 0;
+                    values[offset + Computation.ReadCatalog.VERSION_INDEX] =
+                            view.catalog().getVersion();
+                    if (isNewer && includesCatalog) {
+                        tagNames = List.of(view.catalog().encode());
+                    }
+                }
                 case Computation.CheckTags _ -> {}
             }
             valueIndex += compiled.job().getValueCount();
             operandCheck.addOperands(task, compiled.getCheckedOperands(), version);
+            operandCheck.addDays(compiled.days(), version);
         }
         return new Evaluation(
                 view.descriptor(),

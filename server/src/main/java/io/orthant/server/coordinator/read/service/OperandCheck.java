@@ -1,8 +1,10 @@
 package io.orthant.server.coordinator.read.service;
 
 import io.orthant.bitmap.evaluation.Evaluator;
+import io.orthant.bitmap.expression.DateRange;
 import io.orthant.bitmap.expression.Expression;
 import io.orthant.bitmap.storage.RangeVersion;
+import io.orthant.server.coordinator.read.protocol.CheckedDays;
 import io.orthant.server.coordinator.read.protocol.Operand;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -49,6 +51,25 @@ final class OperandCheck {
                 }
             });
         }
+    }
+
+    /** Checks the days of the job whose operands were added last. */
+    void addDays(CheckedDays days, RangeVersion version) {
+        for (DateRange range : days.ranges()) {
+            for (int dayIndex = 0; dayIndex < range.dayCount(); dayIndex++) {
+                int index = operandIndex++;
+                if (isFoundByOperand[index] || hasDay(version, range, dayIndex)) {
+                    isFoundByOperand[index] = true;
+                } else {
+                    missingOperands.set(index);
+                }
+            }
+        }
+    }
+
+    private static boolean hasDay(RangeVersion version, DateRange range, int dayIndex) {
+        String tag = range.getDayTag(dayIndex);
+        return version.hasTag(tag) || (range.suffix().isEmpty() && version.hasTagWithPrefix(tag));
     }
 
     /** Returns the words of the set of missing operands, which the steps then update. Follows the last {@link #addOperands}. */

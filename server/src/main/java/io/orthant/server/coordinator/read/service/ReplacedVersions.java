@@ -141,6 +141,7 @@ public final class ReplacedVersions {
                 version.view.tagVersions(),
                 current.tagRegistry(),
                 version.view.streams(),
+                current.catalog(),
                 current.clockMillis());
     }
 
@@ -188,6 +189,7 @@ public final class ReplacedVersions {
                         before.tagVersions(),
                         TagOperationRegistry.EMPTY,
                         before.streams(),
+                        before.catalog(),
                         0),
                 History.of(before),
                 VERSION_HEAP_BYTES

@@ -16,6 +16,7 @@ import io.orthant.bitmap.storage.RangeVersion;
 import io.orthant.server.coordinator.read.protocol.Computation;
 import io.orthant.server.coordinator.read.protocol.Evaluation;
 import io.orthant.server.coordinator.read.protocol.Job;
+import io.orthant.server.replica.definitions.Catalog;
 import io.orthant.server.replica.range.ReadView;
 import io.orthant.server.replica.streams.StreamTable;
 import io.orthant.server.replica.tags.TagOperationRegistry;
@@ -72,7 +73,16 @@ class TagRangeSlicingTest {
         CompiledJobs jobs = new CompiledJobs(
                 List.of(new Job(new Computation.CheckTags(List.of(EXPRESSION), null), OPERAND_COUNT)), new PlanCache());
         ReadView view = new ReadView(
-                null, 1, 1, version, Map.of(), TagVersions.EMPTY, TagOperationRegistry.EMPTY, StreamTable.EMPTY, 0);
+                null,
+                1,
+                1,
+                version,
+                Map.of(),
+                TagVersions.EMPTY,
+                TagOperationRegistry.EMPTY,
+                StreamTable.EMPTY,
+                Catalog.EMPTY,
+                0);
         List<Evaluation> evaluations = new ArrayList<>();
         EvaluationTask task =
                 new EvaluationTask(new SimpleMeterRegistry(), new TaskMemory(128 << 20).createReservation(1)) {

@@ -1,0 +1,252 @@
+package io.orthant.server.coordinator.definitions;
+
+import io.orthant.bitmap.IdInterval;
+import io.orthant.bitmap.expression.ExpressionException;
+import io.orthant.bitmap.expression.ExpressionExpander;
+import io.orthant.client.ErrorCode;
+import io.orthant.client.OrthantException;
+import io.orthant.client.api.DefineRequest;
+import io.orthant.client.api.DefineResponse;
+import io.orthant.server.coordinator.read.QueryCoordinator;
+import io.orthant.server.coordinator.read.context.ReadOptions;
+import io.orthant.server.coordinator.tags.TagCoordinator;
+import io.orthant.server.coordinator.write.protocol.WriteOptions;
+import io.orthant.server.replica.definitions.Catalog;
+import io.orthant.server.replica.definitions.CatalogUpdate;
+import io.orthant.server.replica.definitions.StoredDefinition;
+import io.orthant.server.replica.range.LocalReplicas;
+import io.orthant.server.runtime.Environment;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.time.ZoneId;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BiFunction;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The entry point for definitions and relative dates. Any thread but the event loop may call it. Names must be normalized.
+ *
+ * <p>A change is a staged commit. All changes share one lock, under which the coordinator reads the catalog and checks the change
+ * against it, so concurrent changes cannot form a cycle or delete what is in use. The change is acknowledged once every range has
+ * switched to the new catalog.
+ *
+ * <p>A query is expanded with this node's copy of the catalog. If the expansion has used the copy, the query's ranges must confirm
+ * it; see {@link CatalogReader}. If one has a later catalog, the query is expanded and run again with that.
+ */
+public final class DefinitionCoordinator {
+    private final Environment environment;
+    private final QueryCoordinator queries;
+    private final TagCoordinator tagOperations;
+    private final CatalogReader reader;
+
+    public DefinitionCoordinator(
+            Environment environment, LocalReplicas replicas, QueryCoordinator queries, TagCoordinator tagOperations) {
+        this.environment = environment;
+        this.queries = queries;
+        this.tagOperations = tagOperations;
+        reader = new CatalogReader(environment, replicas, queries);
+    }
+
+    /**
+     * Runs {@code action} once, on the expansion of {@code texts} with a fresh catalog.
+     *
+     * @param today null for the current date in the cluster's time zone
+     * @param options only the ranges of its interval are read
+     */
+    public <T> CompletableFuture<T> runAfterExpansion(
+            List<String> texts,
+            @Nullable LocalDate today,
+            ReadOptions options,
+            Function<Expansion, CompletableFuture<T>> action) {
+        return runExpanded(texts, today, options, action, false);
+    }
+
+    /**
+     * Like {@link #runAfterExpansion}, but starts {@code query} before the catalog is confirmed, which saves a round. The query must
+     * have no effect and hold nothing, since its future may be cancelled or ignored.
+     */
+    public <T> CompletableFuture<T> runQuery(
+            List<String> texts,
+            @Nullable LocalDate today,
+            ReadOptions options,
+            Function<Expansion, CompletableFuture<T>> query) {
+        return runExpanded(texts, today, options, query, true);
+    }
+
+    /** Returns a catalog with every change that was acknowledged before this call. */
+    public CompletableFuture<Catalog> readCatalog(ReadOptions options) {
+        return reader.readCatalog(reader.getCopy(), options);
+    }
+
+    /** Returns the current date in the time zone of {@code catalog}. */
+    public LocalDate getToday(Catalog catalog) {
+        return LocalDate.ofInstant(
+                Instant.ofEpochMilli(environment.loop().getWallClockMillis()), ZoneId.of(catalog.getTimeZone()));
+    }
+
+    /** Creates or replaces a definition. Its tags are checked as those of a count are. */
+    public CompletableFuture<DefineResponse> putDefinition(DefineRequest request, String owner, WriteOptions options) {
+        // It stays empty if an earlier attempt of the request has committed.
+        AtomicReference<DefineResponse> response = new AtomicReference<>(new DefineResponse(null, null));
+        return changeCatalog(options, (catalog, remaining) -> {
+                    StoredDefinition previous = catalog.getDefinitions().get(request.name());
+                    if (previous != null && request.ifAbsent()) {
+                        throw new OrthantException(
+                                ErrorCode.CONFLICT,
+                                ExpressionExpander.formatReference(request.name()) + " exists, and if_absent is true");
+                    }
+                    String expansion = createExpander(catalog, getToday(catalog))
+                            .expandDefinition(request.name(), request.expression());
+                    StoredDefinition definition = new StoredDefinition(
+                            request.expression(),
+                            Objects.requireNonNullElse(
+                                    request.description(), previous == null ? "" : previous.description()),
+                            owner,
+                            environment.loop().getWallClockMillis());
+                    CatalogUpdate update = new CatalogEdit(catalog)
+                            .putDefinitions(Map.of(request.name(), definition), catalog.getTimeZone());
+                    return queries.checkTags(expansion, toReadOptions(request.allowUnknownTags(), remaining))
+                            .thenApply(answer -> {
+                                response.set(new DefineResponse(answer.findUnknownTags(), answer.findMissingDays()));
+                                return update;
+                            });
+                })
+                .thenApply(_ -> response.get());
+    }
+
+    /** Fails with {@code conflict} if another definition uses it. */
+    public CompletableFuture<Void> deleteDefinition(String name, WriteOptions options) {
+        return changeCatalog(
+                options,
+                (catalog, _) -> CompletableFuture.completedFuture(new CatalogEdit(catalog).deleteDefinition(name)));
+    }
+
+    public CompletableFuture<Void> setTimeZone(ZoneId timeZone, WriteOptions options) {
+        return changeCatalog(
+                options,
+                (catalog, _) -> CompletableFuture.completedFuture(
+                        new CatalogEdit(catalog).putDefinitions(Map.of(), timeZone.getId())));
+    }
+
+    /**
+     * Returns the encoded update that adds a backup's definitions to the catalog of a cluster that a restore has closed. They use
+     * only each other, so they form no cycle with the existing ones.
+     */
+    public CompletableFuture<String> planRestore(
+            Map<String, StoredDefinition> definitions, String timeZone, long timeoutMillis) {
+        ReadOptions options = new ReadOptions(IdInterval.ALL, true, timeoutMillis, true);
+        return reader.surveyRanges(IdInterval.ALL, options)
+                .thenApplyAsync(
+                        survey -> encodeUpdate(
+                                survey, new CatalogEdit(survey.newest()).putDefinitions(definitions, timeZone)),
+                        reader.getExecutor(options));
+    }
+
+    private <T> CompletableFuture<T> runExpanded(
+            List<String> texts,
+            @Nullable LocalDate today,
+            ReadOptions options,
+            Function<Expansion, CompletableFuture<T>> action,
+            boolean startsEarly) {
+        if (!mayNeedExpansion(texts)) {
+            return action.apply(new Expansion(texts, today));
+        }
+        Catalog copy = reader.getCopy();
+        CompletableFuture<Expansion> expansion = new CompletableFuture<>();
+        if (!expandTexts(texts, today, copy, expansion)) {
+            return expansion.thenCompose(action);
+        }
+        CompletableFuture<Catalog> fresh = reader.readCatalog(copy, options);
+        CompletableFuture<T> early = startsEarly ? startAction(expansion, action) : null;
+        return fresh.whenComplete((catalog, _) -> {
+                    if (early != null && !copy.equals(catalog)) {
+                        early.cancel(false);
+                    }
+                })
+                .thenCompose(catalog -> {
+                    if (early != null && copy.equals(catalog)) {
+                        return early;
+                    }
+                    CompletableFuture<Expansion> repeated = new CompletableFuture<>();
+                    return CompletableFuture.runAsync(
+                                    () -> expandTexts(texts, today, catalog, repeated), reader.getExecutor(options))
+                            .thenCompose(_ -> repeated.thenCompose(action));
+                });
+    }
+
+    private static boolean mayNeedExpansion(List<String> texts) {
+        for (String text : texts) {
+            if (ExpressionExpander.mayNeedExpansion(text)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Completes {@code result}, and returns whether its value or its failure depends on {@code catalog}. */
+    private boolean expandTexts(
+            List<String> texts, @Nullable LocalDate today, Catalog catalog, CompletableFuture<Expansion> result) {
+        LocalDate date = today == null ? getToday(catalog) : today;
+        ExpressionExpander expander = createExpander(catalog, date);
+        try {
+            List<String> expressions =
+                    texts.stream().map(expander::expandExpression).toList();
+            result.complete(new Expansion(expressions, expander.hasUsedToday() ? date : today));
+        } catch (ExpressionException e) {
+            result.completeExceptionally(e);
+        }
+        return expander.hasUsedDefinitions() || (today == null && expander.hasUsedToday());
+    }
+
+    /** Unlike {@code thenCompose}, it returns the action's own future, whose cancellation ends the query. */
+    private static <T> CompletableFuture<T> startAction(
+            CompletableFuture<Expansion> expansion, Function<Expansion, CompletableFuture<T>> action) {
+        return expansion
+                .thenApply(action)
+                .exceptionally(CompletableFuture::failedFuture)
+                .resultNow();
+    }
+
+    private static ExpressionExpander createExpander(Catalog catalog, LocalDate today) {
+        return new ExpressionExpander(
+                name -> {
+                    StoredDefinition definition = catalog.getDefinitions().get(name);
+                    if (definition == null) {
+                        throw new IllegalArgumentException(CatalogEdit.describeUnknownName(catalog, name));
+                    }
+                    return definition.expression();
+                },
+                today);
+    }
+
+    /** {@code planner} runs under the lock, with the newest catalog and the remaining timeout. */
+    private CompletableFuture<Void> changeCatalog(
+            WriteOptions options, BiFunction<Catalog, WriteOptions, CompletableFuture<CatalogUpdate>> planner) {
+        return tagOperations.changeDefinitions(options, remaining -> {
+            ReadOptions readOptions = toReadOptions(true, remaining);
+            return reader.surveyRanges(IdInterval.ALL, readOptions)
+                    .thenComposeAsync(
+                            survey -> planner.apply(survey.newest(), remaining)
+                                    .thenApplyAsync(
+                                            update -> encodeUpdate(survey, update), reader.getExecutor(readOptions)),
+                            reader.getExecutor(readOptions));
+        });
+    }
+
+    /** Between changes, the ranges differ only after a recovery with a loss of data. They then get the whole catalog. */
+    private static String encodeUpdate(CatalogReader.Survey survey, CatalogUpdate update) {
+        return survey.isInAllRanges()
+                ? update.encode()
+                : survey.newest().applyUpdate(update).encode();
+    }
+
+    private static ReadOptions toReadOptions(boolean allowsUnknownTags, WriteOptions options) {
+        return new ReadOptions(
+                IdInterval.ALL, allowsUnknownTags, options.timeout().toMillis());
+    }
+}

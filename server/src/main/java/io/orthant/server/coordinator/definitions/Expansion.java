@@ -1,0 +1,17 @@
+package io.orthant.server.coordinator.definitions;
+
+import java.time.LocalDate;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The expressions of a request without references and relative dates.
+ *
+ * @param today null if the request has neither set nor used it
+ */
+public record Expansion(List<String> expressions, @Nullable LocalDate today) {
+    /** Returns the expression of a request that has one. */
+    public String getExpression() {
+        return expressions.getFirst();
+    }
+}
