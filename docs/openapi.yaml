@@ -241,7 +241,7 @@ paths:
     post:
       operationId: applyUpdates
       tags: [Writes]
-      summary: Add users to tags, remove them, or delete them
+      summary: Change the members of tags and their values, or delete users
       description: Up to 1,000,000 pairs and 64 MiB. Validated whole, applied in order, atomic within each range.
       x-role: write
       requestBody:
@@ -477,6 +477,7 @@ paths:
                 required: [segments]
                 properties:
                   segments: { type: array, items: { $ref: "#/components/schemas/StreamSegment" } }
+                  overflows: { $ref: "#/components/schemas/Overflows" }
         default: { $ref: "#/components/responses/Problem" }
 
   /v1/ranges:
@@ -1121,13 +1122,31 @@ components:
             sequence: { $ref: "#/components/schemas/Size" }
     Update:
       type: object
-      description: "`add` and `remove` need `tag`. `delete` takes none, and removes the users from every tag and from ALL."
+      description: >-
+        `add`, `remove`, `put` and `increment` need `tag`. `delete` takes none, and removes the users from every tag and from ALL.
+        `increment` needs the request's `producer_id`, except in a stream. `assign` adds the users to `tag`, if there is one, and removes them
+        from the other tags of `prefix`.
       required: [op, user_ids]
       properties:
-        op: { type: string, enum: [add, remove, delete] }
+        op: { type: string, enum: [add, remove, delete, put, increment, assign] }
         suppress: { type: boolean, description: "Only with `delete`: also ignore every later add of these users." }
         tag: { $ref: "#/components/schemas/Tag" }
         user_ids: { type: array, items: { $ref: "#/components/schemas/UserId" } }
+        values:
+          type: array
+          description: Required for `put` and `increment`, one per user. Each has up to 6 decimal places, and an absolute value below 10^12.
+          items: { type: [number, string] }
+        prefix: { type: string, minLength: 1, description: "Required for `assign`. It starts `tag`." }
+    Overflows:
+      type: array
+      description: The increments that were not applied, since the sum would be out of range. Absent if there are none.
+      items:
+        type: object
+        required: [tag, user_id, value]
+        properties:
+          tag: { $ref: "#/components/schemas/Tag" }
+          user_id: { type: string }
+          value: { type: string, description: The increment as a decimal. }
     StreamPosition:
       type: object
       required: [epoch]
@@ -1165,6 +1184,7 @@ components:
       properties:
         update_count: { $ref: "#/components/schemas/Size", description: The pairs submitted. }
         deletions: { $ref: "#/components/schemas/Deletions", description: Present if the request deletes users. }
+        overflows: { $ref: "#/components/schemas/Overflows" }
         matches: { $ref: "#/components/schemas/UserMatches" }
     Deletions:
       type: object

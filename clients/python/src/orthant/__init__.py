@@ -11,10 +11,12 @@ from .errors import (
     FailedRange,
     ForbiddenError,
     IgnoredColumnsWarning,
+    IncrementOverflowError,
     InvalidExpressionError,
     InvalidRequestError,
     LimitExceededError,
     OrthantError,
+    Overflow,
     OverloadedError,
     RangeUnavailableError,
     RequestTimeoutError,
@@ -27,7 +29,21 @@ from .errors import (
     UnverifiedTagsWarning,
     WrongClusterError,
 )
-from .expression import ALL, Expression, Prefix, TagRange, any_of, at_least, prefix, sample, tag, tag_range
+from .expression import (
+    ALL,
+    Expression,
+    Prefix,
+    Quantity,
+    TagRange,
+    any_of,
+    at_least,
+    prefix,
+    sample,
+    sum_of,
+    tag,
+    tag_range,
+    value,
+)
 from .results import Breakdown, Deletions, Overlap, Unsuppressions, Update, UserPage
 
 __all__ = [
@@ -40,13 +56,16 @@ __all__ = [
     "FailedRange",
     "ForbiddenError",
     "IgnoredColumnsWarning",
+    "IncrementOverflowError",
     "InvalidExpressionError",
     "InvalidRequestError",
     "LimitExceededError",
     "OrthantError",
+    "Overflow",
     "Overlap",
     "OverloadedError",
     "Prefix",
+    "Quantity",
     "RangeUnavailableError",
     "RequestTimeoutError",
     "TagIncompleteError",
@@ -65,6 +84,8 @@ __all__ = [
     "at_least",
     "prefix",
     "sample",
+    "sum_of",
     "tag",
     "tag_range",
+    "value",
 ]

@@ -16,21 +16,24 @@ from collections import deque
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from concurrent.futures import Future, ThreadPoolExecutor
 from dataclasses import asdict
+from decimal import Decimal
 from pathlib import Path
-from typing import IO, Any, Literal, SupportsIndex, TypeVar
+from typing import IO, Any, Literal, SupportsFloat, SupportsIndex, TypeVar
 from urllib.parse import urlencode
 
 from ._dispatcher import Dispatcher
 from ._endpoint import Kind, Request
 from ._part_spool import hold_back_parts
 from ._producers import get_producer_pool
-from ._text import convert_to_text
+from ._text import convert_to_text, format_decimal
 from .errors import (
     ConflictError,
     ConnectError,
     FailedRange,
     IgnoredColumnsWarning,
+    IncrementOverflowError,
     OrthantError,
+    Overflow,
     OverloadedError,
     RequestTimeoutError,
     StaleFencingTokenError,
@@ -261,15 +264,47 @@ class Client:
         """Remove any number of users from a tag. Return the number of IDs once the removal is durable."""
         return _count_updates(_send_batches(user_ids, lambda batch: self._send_updates([Update("remove", tag, batch)])))
 
+    def put_values(
+        self, tag: str, user_ids: Iterable[SupportsIndex | str], values: Iterable[SupportsFloat | str]
+    ) -> int:
+        """Make any number of users members of a tag, each with the value at its index. Return the number of IDs."""
+        ids = _list_ids(user_ids)
+        texts = _list_values(values)
+        if len(ids) != len(texts):
+            raise ValueError(f"user_ids has {len(ids)} elements, but values has {len(texts)}")
+        remaining = iter(texts)
+
+        def send_batch(batch: list[int | str]) -> Any:
+            return self._send_updates([Update("put", tag, batch, values=itertools.islice(remaining, len(batch)))])
+
+        return _count_updates(_send_batches(ids, send_batch))
+
+    def increment_values(
+        self, tag: str, user_ids: Iterable[SupportsIndex | str], values: Iterable[SupportsFloat | str]
+    ) -> int:
+        """Add to the values of up to 1,000,000 users, from 0 for a new member. Retries take effect at most once."""
+        return _count_updates([self._send_updates([Update("increment", tag, user_ids, values=values)])])
+
+    def assign_users(self, prefix: str, tag: str | None, user_ids: Iterable[SupportsIndex | str]) -> int:
+        """Add any number of users to ``tag``, unless it is None, and remove them from the other tags of ``prefix``."""
+        return _count_updates(
+            _send_batches(user_ids, lambda batch: self._send_updates([Update("assign", tag, batch, prefix=prefix)]))
+        )
+
     def apply_updates(self, updates: Iterable[Update]) -> int:
         """Apply up to 1,000,000 pairs in order, in one request. Retries take effect at most once.
 
         An ``UnknownUsersWarning`` counts the deletions and the skipped additions of unknown users.
+        ``IncrementOverflowError`` names the increments that were not applied.
         """
         return _count_updates([self._send_updates(updates)])
 
     def _send_updates(self, updates: Iterable[Update]) -> Any:
         response = self._write("/v1/updates", Kind.UPDATE, updates=[_encode_update(update) for update in updates])
+        if overflows := response.get("overflows"):
+            raise IncrementOverflowError(
+                [Overflow(item["tag"], item["user_id"], Decimal(item["value"])) for item in overflows]
+            )
         # Raises before the next batch is sent if the response is not a node's.
         return {**response, "update_count": response["update_count"]}
 
@@ -551,7 +586,14 @@ def _warn_of_empty_tags(response: Any, stacklevel: int) -> None:
 
 
 def _encode_update(update: Update) -> dict[str, Any]:
-    fields = {"op": update.op, "tag": update.tag, "suppress": update.suppress or None}
+    values = None if update.values is None else _list_values(update.values)
+    fields = {
+        "op": update.op,
+        "tag": update.tag,
+        "suppress": update.suppress or None,
+        "values": values,
+        "prefix": update.prefix,
+    }
     present = {name: value for name, value in fields.items() if value is not None}
     return {**present, "user_ids": _list_ids(update.user_ids)}
 
@@ -615,6 +657,13 @@ def _list_ids(user_ids: Iterable[SupportsIndex | str]) -> list[int | str]:
     if any(value_type.__name__ in ("bool", "bool_") for value_type in set(map(type, values))):
         raise TypeError("user_ids must be integers or strings, but contains a bool")
     return [value if isinstance(value, str) else operator.index(value) for value in values]
+
+
+def _list_values(values: Iterable[SupportsFloat | str]) -> list[str]:
+    if isinstance(values, (str, bytes, bytearray)):
+        raise TypeError(f"values must be a list, but is the string {values!r}")
+    _refuse_table("values", values)
+    return [format_decimal(value) for value in values]
 
 
 def _split_ids(user_ids: Iterable[SupportsIndex | str]) -> Iterator[list[int | str]]:

@@ -6,6 +6,7 @@ import json
 import time
 from collections.abc import Sequence
 from dataclasses import dataclass
+from decimal import Decimal
 from email.utils import mktime_tz, parsedate_tz
 from typing import ClassVar, Literal
 
@@ -33,6 +34,29 @@ class OrthantError(Exception):
         self.detail = detail
         self.failed_ranges = list(failed_ranges)
         self.retry_after = 0.0
+
+
+@dataclass(frozen=True)
+class Overflow:
+    """An increment that was not applied, since the sum would be out of range. ``user_id`` is always text."""
+
+    tag: str
+    user_id: str
+    value: Decimal
+
+
+class IncrementOverflowError(OverflowError):
+    """A write is durable except for ``overflows``. Repeating it would apply its other increments twice."""
+
+    def __init__(self, overflows: Sequence[Overflow]) -> None:
+        super().__init__(overflows)
+        self.overflows = list(overflows)
+
+    def __str__(self) -> str:
+        return (
+            f"{len(self.overflows)} increments were not applied, since a value must stay below 10^12;"
+            f" all other updates are applied. The first is {self.overflows[0]}"
+        )
 
 
 class InvalidRequestError(OrthantError):

@@ -5,9 +5,9 @@ from __future__ import annotations
 import operator
 from dataclasses import dataclass
 from enum import IntEnum
-from typing import NoReturn
+from typing import NoReturn, SupportsFloat
 
-from ._text import convert_to_text
+from ._text import convert_to_text, format_decimal
 
 
 class _Precedence(IntEnum):
@@ -80,6 +80,42 @@ class TagRange:
         return f"{_quote_name(self.first)} TO {_quote_name(self.last)}"
 
 
+class Quantity:
+    """A number per user. Comparing it with a number, as in ``value("age") >= 25``, gives an :class:`Expression`."""
+
+    def __init__(self, text: str) -> None:
+        self.text = text
+
+    def __lt__(self, number: SupportsFloat | str) -> Expression:
+        return self._compare("<", number)
+
+    def __le__(self, number: SupportsFloat | str) -> Expression:
+        return self._compare("<=", number)
+
+    def __gt__(self, number: SupportsFloat | str) -> Expression:
+        return self._compare(">", number)
+
+    def __ge__(self, number: SupportsFloat | str) -> Expression:
+        return self._compare(">=", number)
+
+    def __eq__(self, number: SupportsFloat | str) -> Expression:  # type: ignore[override]
+        return self._compare("==", number)
+
+    def __ne__(self, number: SupportsFloat | str) -> Expression:  # type: ignore[override]
+        return self._compare("!=", number)
+
+    __hash__ = None  # type: ignore[assignment]
+
+    def __str__(self) -> str:
+        return self.text
+
+    def __repr__(self) -> str:
+        return f"Quantity({self.text!r})"
+
+    def _compare(self, symbol: str, number: SupportsFloat | str) -> Expression:
+        return Expression(f"{self.text} {symbol} {format_decimal(number)}", _Precedence.OPERAND)
+
+
 ALL = Expression("ALL", _Precedence.OPERAND)
 """Every known user."""
 
@@ -87,6 +123,21 @@ ALL = Expression("ALL", _Precedence.OPERAND)
 def tag(name: str) -> Expression:
     """Return the users of a tag."""
     return Expression(_quote_name(name), _Precedence.OPERAND)
+
+
+def value(name: str) -> Quantity:
+    """Return the values of a tag's members. Other users satisfy no comparison."""
+    return Quantity(_quote_name(name))
+
+
+def sum_of(*arguments: str | Prefix | TagRange) -> Quantity:
+    """Return each known user's sum over tag names and patterns. A tag that lacks the user adds 0."""
+    for item in arguments:
+        if not isinstance(item, (str, Prefix, TagRange)):
+            raise TypeError(f"expected a tag name, a prefix or a tag range, but got {item!r}")
+    return Quantity(
+        f"SUM({', '.join(_quote_name(item) if isinstance(item, str) else str(item) for item in arguments)})"
+    )
 
 
 def prefix(text: str) -> Prefix:

@@ -4,7 +4,7 @@ from __future__ import annotations
 
 from collections.abc import Iterable
 from dataclasses import dataclass
-from typing import TYPE_CHECKING, Any, Literal, SupportsIndex
+from typing import TYPE_CHECKING, Any, Literal, SupportsFloat, SupportsIndex
 
 if TYPE_CHECKING:
     import pandas
@@ -12,12 +12,17 @@ if TYPE_CHECKING:
 
 @dataclass(frozen=True)
 class Update:
-    """Adds users to a tag or removes them from it. ``delete`` has no tag, and acts like ``Client.delete_users``."""
+    """One change of a tag. ``delete`` has no tag, and acts like ``Client.delete_users``.
 
-    op: Literal["add", "remove", "delete"]
+    ``put`` and ``increment`` need ``values``, one per user, and ``assign`` needs ``prefix``.
+    """
+
+    op: Literal["add", "remove", "delete", "put", "increment", "assign"]
     tag: str | None
     user_ids: Iterable[SupportsIndex | str]
     suppress: bool = False
+    values: Iterable[SupportsFloat | str] | None = None
+    prefix: str | None = None
 
 
 @dataclass(frozen=True)

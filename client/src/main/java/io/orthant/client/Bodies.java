@@ -17,6 +17,7 @@ import io.orthant.client.api.Update;
 import io.orthant.client.api.UpdateResponse;
 import io.orthant.client.api.UsersResponse;
 import java.io.IOException;
+import java.math.BigDecimal;
 import java.net.URI;
 import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
@@ -91,10 +92,23 @@ final class Bodies {
                         case ADD -> "add";
                         case REMOVE -> "remove";
                         case DELETE, SUPPRESS -> "delete";
+                        case PUT -> "put";
+                        case INCREMENT -> "increment";
+                        case ASSIGN -> "assign";
                     });
             // The server refuses a deletion with a tag, which was probably meant as a removal.
-            if (!update.op().deletesUsers() || !update.tag().isEmpty()) {
+            boolean needsTag = !update.op().deletesUsers() && update.op() != Update.Op.ASSIGN;
+            if (needsTag || !update.tag().isEmpty()) {
                 json.writeStringField("tag", update.tag());
+            }
+            if (update.op() == Update.Op.ASSIGN) {
+                json.writeStringField("prefix", update.prefix());
+            }
+            if (update.op().hasValues()) {
+                writeStrings(
+                        json,
+                        "values",
+                        update.values().stream().map(BigDecimal::toString).toList());
             }
             if (update.op() == Update.Op.SUPPRESS) {
                 json.writeBooleanField("suppress", true);
@@ -198,7 +212,15 @@ final class Bodies {
     }
 
     static long parseUpdateCount(byte[] body) {
-        return parse(body, UpdateResponse.class).updateCount();
+        return getUpdateCount(parse(body, UpdateResponse.class));
+    }
+
+    /** Throws {@link OverflowException}, since the count alone would hide an increment that was not applied. */
+    static long getUpdateCount(UpdateResponse response) {
+        if (response.overflows() != null) {
+            throw new OverflowException(response.overflows());
+        }
+        return response.updateCount();
     }
 
     static OrthantException parseError(URI url, int status, byte[] body) {

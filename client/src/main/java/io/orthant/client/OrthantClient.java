@@ -23,7 +23,6 @@ import io.orthant.client.api.QueryOptions;
 import io.orthant.client.api.RangeInfo;
 import io.orthant.client.api.RangesResponse;
 import io.orthant.client.api.StreamChange;
-import io.orthant.client.api.StreamSegment;
 import io.orthant.client.api.StreamsResponse;
 import io.orthant.client.api.StringUsersResponse;
 import io.orthant.client.api.TagSelection;
@@ -232,9 +231,11 @@ public final class OrthantClient implements AutoCloseable {
     /**
      * Applies updates in order and returns the number of pairs once all are durable. Retries through any node until the
      * write timeout; each part takes effect at most once. For a stream of updates, use {@link #createProducer()}.
+     *
+     * @throws OverflowException if all is durable except for some increments
      */
     public long update(List<Update> updates) {
-        return await(updateAsync(updates));
+        return Bodies.getUpdateCount(updateWithDetails(updates));
     }
 
     /** As {@link #update}. Concurrent calls have no defined order. */
@@ -242,7 +243,7 @@ public final class OrthantClient implements AutoCloseable {
         return Futures.mapResult(sendUpdates(updates), Bodies::parseUpdateCount);
     }
 
-    /** As {@link #update}, and also returns how many of the deleted or added users were unknown. */
+    /** As {@link #update}, and also returns how many of the deleted or added users were unknown, and the overflows. */
     public UpdateResponse updateWithDetails(List<Update> updates) {
         return Bodies.parse(await(sendUpdates(updates)), UpdateResponse.class);
     }
@@ -253,7 +254,7 @@ public final class OrthantClient implements AutoCloseable {
 
     /** As {@link #update}, for a caller that keeps its own producer ID and sequence, for example across restarts. */
     public CompletableFuture<Long> updateAsync(List<Update> updates, String producerId, long sequence) {
-        return Futures.mapResult(sendUpdates(updates, producerId, sequence), UpdateResponse::updateCount);
+        return Futures.mapResult(sendUpdates(updates, producerId, sequence), Bodies::getUpdateCount);
     }
 
     private CompletableFuture<UpdateResponse> sendUpdates(List<Update> updates, String producerId, long sequence) {
@@ -271,7 +272,7 @@ public final class OrthantClient implements AutoCloseable {
      * Reads or changes the positions of streams in all ranges. With {@code updates}, the only change is an advance; it goes to the
      * ranges that they affect, and each applies both or neither. Completes with the positions that those ranges then store.
      */
-    public CompletableFuture<List<StreamSegment>> changeStreamsAsync(List<StreamChange> changes, List<Update> updates) {
+    public CompletableFuture<StreamsResponse> changeStreamsAsync(List<StreamChange> changes, List<Update> updates) {
         byte[] body = Bodies.encodeObject(roundUpTimeout(Duration.ZERO), json -> {
             json.writeFieldName("changes");
             Json.MAPPER.writeValue(json, changes);
@@ -282,7 +283,7 @@ public final class OrthantClient implements AutoCloseable {
         return Futures.mapResult(
                 dispatcher.send(
                         new Request("/v1/streams", Request.JSON, body, options.writeTimeout, RequestKind.UPDATE)),
-                response -> Bodies.parse(response, StreamsResponse.class).segments());
+                response -> Bodies.parse(response, StreamsResponse.class));
     }
 
     public Producer createProducer() {

@@ -1,18 +1,23 @@
 package io.orthant.client;
 
+import io.orthant.client.api.Overflow;
 import io.orthant.client.api.Update;
 import io.orthant.client.api.UpdateResponse;
+import java.math.BigDecimal;
 import java.nio.charset.StandardCharsets;
 import java.text.Normalizer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -21,17 +26,21 @@ import org.jspecify.annotations.Nullable;
  * A call blocks while the cluster is behind. Updates are durable when {@link #flush} returns.
  *
  * <p>If a batch still fails after the client's write timeout, or a waiting caller is interrupted, the producer stops. Once its
- * requests have ended, every call throws that failure. Create a new producer and repeat the updates since the last flush.
+ * requests have ended, every call throws that failure. Create a new producer and repeat the updates since the last flush,
+ * except for increments, which may have been applied.
  * Thread-safe.
  */
 public final class Producer implements AutoCloseable {
     /** At 20 ms per request, four lanes carry 10 million pairs/s. */
     static final int DEFAULT_LANE_COUNT = 4;
 
-    /** Under 20 MB with the longest tag names, far below the limits of a request. */
+    /** Under 45 MB with the longest names and IDs, which is below the limits of a request. */
     static final int DEFAULT_MAX_BATCH_PAIRS = 50_000;
 
     private static final int MAX_TEXT_BYTES = 256;
+    private static final int MAX_VALUE_SCALE = 6;
+    private static final BigDecimal VALUE_LIMIT = BigDecimal.TEN.pow(12);
+    private static final int MAX_OVERFLOW_COUNT = 10_000;
     private static final Pattern NO_BREAK_SPACE = Pattern.compile("[\\u00A0\\u2007\\u202F]");
     private static final Pattern DIGITS = Pattern.compile("[0-9]{1,19}");
     private static final Pattern INVALID_TEXT_PART = Pattern.compile("[\\p{Cc}\\p{Cs}]|^\\p{Z}|\\p{Z}$");
@@ -53,6 +62,7 @@ public final class Producer implements AutoCloseable {
     private final CompletableFuture<Void> termination = new CompletableFuture<>();
 
     private final AtomicLong unknownCount = new AtomicLong();
+    private final List<Overflow> overflows = new ArrayList<>();
     private volatile boolean isClosed;
 
     Producer(Sender sender, int laneCount, int maxBatchPairs) {
@@ -87,16 +97,54 @@ public final class Producer implements AutoCloseable {
             throw new IllegalArgumentException("a producer groups updates by tag, so it takes no " + update.op()
                     + "; flush it, then call deleteUsers or suppressUsers");
         }
+        if (update.op().hasValues() || update.op() == Update.Op.ASSIGN) {
+            sendInOrder(update);
+            return;
+        }
         for (long userId : update.userIds()) {
             send(update.op(), update.tag(), userId);
         }
         update.stringIds().forEach(userId -> send(update.op(), update.tag(), userId));
     }
 
-    /** Waits until every earlier update is durable. */
+    public void put(String tag, long userId, BigDecimal value) {
+        send(Update.put(tag, new long[] {userId}, List.of(value)));
+    }
+
+    public void put(String tag, String userId, BigDecimal value) {
+        send(Update.put(tag, List.of(userId), List.of(value)));
+    }
+
+    public void increment(String tag, long userId, BigDecimal value) {
+        send(Update.increment(tag, new long[] {userId}, List.of(value)));
+    }
+
+    public void increment(String tag, String userId, BigDecimal value) {
+        send(Update.increment(tag, List.of(userId), List.of(value)));
+    }
+
+    /** See {@link Update#assign}. */
+    public void assign(String prefix, @Nullable String tag, long userId) {
+        send(Update.assign(prefix, tag, userId));
+    }
+
+    public void assign(String prefix, @Nullable String tag, String userId) {
+        send(Update.assign(prefix, tag, List.of(userId)));
+    }
+
+    /**
+     * Waits until every earlier update is durable.
+     *
+     * @throws OverflowException with the first 10,000 increments that have overflowed since the last flush; the producer stays usable
+     */
     public void flush() {
+        awaitCompletion();
+        reportOverflows();
+    }
+
+    private void awaitCompletion() {
         try {
-            flushAsync().get();
+            getCompletion().get();
         } catch (ExecutionException e) {
             throw awaitTermination();
         } catch (InterruptedException e) {
@@ -104,8 +152,35 @@ public final class Producer implements AutoCloseable {
         }
     }
 
-    /** Returns a future that completes when every earlier update is durable. */
+    /** Like {@link #flush}. */
     public CompletableFuture<Void> flushAsync() {
+        return getCompletion().thenRun(this::reportOverflows);
+    }
+
+    private void reportOverflows() {
+        synchronized (overflows) {
+            if (!overflows.isEmpty()) {
+                OverflowException exception = new OverflowException(overflows);
+                overflows.clear();
+                throw exception;
+            }
+        }
+    }
+
+    private void recordResponse(UpdateResponse response) {
+        if (response.matches() != null) {
+            unknownCount.addAndGet(response.matches().unknownCount());
+        }
+        if (response.overflows() != null) {
+            synchronized (overflows) {
+                response.overflows().stream()
+                        .limit(MAX_OVERFLOW_COUNT - overflows.size())
+                        .forEach(overflows::add);
+            }
+        }
+    }
+
+    private CompletableFuture<Void> getCompletion() {
         if (failure.get() != null) {
             return termination.copy();
         }
@@ -122,8 +197,9 @@ public final class Producer implements AutoCloseable {
     @Override
     public void close() {
         isClosed = true;
-        flush();
+        awaitCompletion();
         sender.releaseProducerIds(false);
+        reportOverflows();
     }
 
     /** Starts no further request. Those in flight continue, since a node applies a request whose connection was closed. */
@@ -156,32 +232,72 @@ public final class Producer implements AutoCloseable {
     }
 
     private void send(Update.Op op, String tag, long userId) {
-        if (userId < 0) {
-            throw new IllegalArgumentException("userId must not be negative, but is " + userId);
-        }
-        selectLane(userId).append(op, tag, userId, null);
+        selectLane(userId).append(batch -> batch.append(op, tag, userId, null));
     }
 
     private void send(Update.Op op, String tag, String userId) {
+        selectLane(userId).append(batch -> batch.append(op, tag, 0, userId));
+    }
+
+    private void sendInOrder(Update update) {
+        boolean isAssignment = update.op() == Update.Op.ASSIGN;
+        String tag = isAssignment && update.tag().isEmpty() ? "" : normalizeTag(update.tag());
+        String prefix = isAssignment ? normalizeText(update.prefix()) : "";
+        if (isAssignment) {
+            // A prefix may end with a space.
+            checkText("prefix", prefix.stripTrailing());
+            if (!tag.isEmpty() && !tag.startsWith(prefix)) {
+                throw new IllegalArgumentException("tag '" + tag + "' does not start with prefix '" + prefix + "'");
+            }
+        }
+        update.values().forEach(Producer::checkValue);
+        for (int index = 0; index < update.getUserCount(); index++) {
+            String userId = update.formatUserId(index);
+            BigDecimal value = isAssignment ? null : update.values().get(index);
+            Lane lane = index < update.userIds().length ? selectLane(update.userIds()[index]) : selectLane(userId);
+            lane.append(batch -> batch.appendInOrder(update.op(), tag, prefix, userId, value));
+        }
+    }
+
+    private static void checkValue(BigDecimal value) {
+        if (value.abs().compareTo(VALUE_LIMIT) >= 0
+                || value.stripTrailingZeros().scale() > MAX_VALUE_SCALE) {
+            throw new IllegalArgumentException("value must have at most " + MAX_VALUE_SCALE
+                    + " decimal places and an absolute value below 10^12, but is " + value);
+        }
+    }
+
+    private Lane selectLane(String userId) {
         checkText("userId", userId);
         // "42" and 42 are one user, whose updates must share a lane.
         long laneKey =
                 DIGITS.matcher(userId).matches() ? Long.parseUnsignedLong(userId) : (long) userId.hashCode() << 16;
-        selectLane(laneKey).append(op, tag, 0, userId);
+        return getLane(laneKey);
+    }
+
+    private Lane selectLane(long userId) {
+        if (userId < 0) {
+            throw new IllegalArgumentException("userId must not be negative, but is " + userId);
+        }
+        return getLane(userId);
     }
 
     /** A lane owns whole chunks, so a batch has long runs of IDs for each range that it touches. */
-    private Lane selectLane(long userId) {
-        return lanes[(int) ((userId >>> 16) % lanes.length)];
+    private Lane getLane(long laneKey) {
+        return lanes[(int) ((laneKey >>> 16) % lanes.length)];
     }
 
     /** Must agree with the server, or a batch would reorder the updates of two spellings of one tag. */
     private static String normalizeTag(String tag) {
-        String normalized = NO_BREAK_SPACE
-                .matcher(Normalizer.normalize(tag, Normalizer.Form.NFC))
-                .replaceAll(" ");
+        String normalized = normalizeText(tag);
         checkText("tag", normalized);
         return normalized;
+    }
+
+    private static String normalizeText(String text) {
+        return NO_BREAK_SPACE
+                .matcher(Normalizer.normalize(text, Normalizer.Form.NFC))
+                .replaceAll(" ");
     }
 
     /** Refuses here what would make the server refuse the whole batch. */
@@ -213,7 +329,7 @@ public final class Producer implements AutoCloseable {
             this.index = index;
         }
 
-        void append(Update.Op op, String tag, long userId, @Nullable String stringId) {
+        void append(Consumer<Batch> pairWriter) {
             boolean hasFailed;
             try {
                 synchronized (this) {
@@ -225,7 +341,7 @@ public final class Producer implements AutoCloseable {
                         if (isClosed) {
                             throw new IllegalStateException("the producer is closed");
                         }
-                        filling.append(op, tag, userId, stringId);
+                        pairWriter.accept(filling);
                         if (isSending) {
                             return;
                         }
@@ -284,8 +400,8 @@ public final class Producer implements AutoCloseable {
                             (response, cause) -> {
                                 if (cause != null) {
                                     stopProducer(OrthantException.from(cause));
-                                } else if (response instanceof UpdateResponse result && result.matches() != null) {
-                                    unknownCount.addAndGet(result.matches().unknownCount());
+                                } else if (response instanceof UpdateResponse result) {
+                                    recordResponse(result);
                                 }
                                 end.complete(null);
                                 sendNextBatch();
@@ -297,11 +413,35 @@ public final class Producer implements AutoCloseable {
         }
     }
 
-    /** Groups pairs by tag. Updates of different tags commute, so only the order within a tag is kept. */
+    /** Groups adds and removes by tag, since those of different tags commute. Any other pair ends the groups, and stays in order. */
     private static final class Batch {
         final CompletableFuture<Void> completion = new CompletableFuture<>();
-        final Map<String, TagPairs> pairsByTag = new HashMap<>();
+        Map<String, TagPairs> pairsByTag = new HashMap<>();
+        final List<Update> earlierUpdates = new ArrayList<>();
+        final Set<String> runUserIds = new LinkedHashSet<>();
+        final List<BigDecimal> runValues = new ArrayList<>();
+
+        /** What the latest pairs in order share. They precede {@link #pairsByTag}. */
+        @Nullable
+        RunKey runKey;
+
         int pairCount;
+
+        private record RunKey(Update.Op op, String tag, String prefix) {}
+
+        void appendInOrder(Update.Op op, String tag, String prefix, String userId, @Nullable BigDecimal value) {
+            RunKey key = new RunKey(op, tag, prefix);
+            // A node would add up the increments of a repeated user, and refuse the batch if that overflows.
+            if (!key.equals(runKey) || !pairsByTag.isEmpty() || runUserIds.contains(userId)) {
+                toUpdates();
+                runKey = key;
+            }
+            runUserIds.add(userId);
+            if (value != null) {
+                runValues.add(value);
+            }
+            pairCount++;
+        }
 
         void append(Update.Op op, String tag, long userId, @Nullable String stringId) {
             TagPairs pairs = pairsByTag.get(tag);
@@ -313,9 +453,21 @@ public final class Producer implements AutoCloseable {
         }
 
         List<Update> toUpdates() {
-            List<Update> updates = new ArrayList<>(pairsByTag.size());
-            pairsByTag.forEach((tag, pairs) -> pairs.addUpdatesTo(tag, updates));
-            return updates;
+            if (runKey != null) {
+                earlierUpdates.add(new Update(
+                        runKey.op(),
+                        runKey.tag(),
+                        new long[0],
+                        List.copyOf(runUserIds),
+                        List.copyOf(runValues),
+                        runKey.prefix()));
+                runKey = null;
+                runUserIds.clear();
+                runValues.clear();
+            }
+            pairsByTag.forEach((tag, pairs) -> pairs.addUpdatesTo(tag, earlierUpdates));
+            pairsByTag = pairsByTag.isEmpty() ? pairsByTag : new HashMap<>();
+            return earlierUpdates;
         }
     }
 

@@ -3,7 +3,11 @@ package io.orthant.client;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.orthant.client.api.Overflow;
 import io.orthant.client.api.Update;
+import io.orthant.client.api.UpdateResponse;
+import java.math.BigDecimal;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -61,6 +65,47 @@ class ProducerTest {
         }
 
         assertThat(applied).isEqualTo(expected);
+    }
+
+    @Test
+    void keepsValuesAndAssignmentsInOrderWithOtherUpdates() {
+        List<String> sent = new ArrayList<>();
+        CompletableFuture<Void> firstResponse = new CompletableFuture<>();
+        Producer.Sender sender = (laneIndex, updates, cancellation) -> firstResponse.thenRun(() -> updates.forEach(
+                update -> sent.add(update.op() + " " + update.tag() + " " + update.getUserCount() + update.values())));
+        try (Producer producer = new Producer(sender, 1, 50)) {
+            producer.add("first", 1);
+            producer.add("c:a", 1);
+            producer.assign("c:", "c:b", 1);
+            producer.add("c:a", 1);
+            producer.increment("n", 1, BigDecimal.ONE);
+            producer.increment("n", 2, BigDecimal.TEN);
+            producer.increment("n", 1, BigDecimal.TEN);
+            assertThatThrownBy(() -> producer.put("n", 1, new BigDecimal(0.1)))
+                    .hasMessageContaining("6 decimal places");
+            firstResponse.complete(null);
+        }
+        assertThat(sent)
+                .containsExactly(
+                        "ADD first 1[]",
+                        "ADD c:a 1[]",
+                        "ASSIGN c:b 1[]",
+                        "ADD c:a 1[]",
+                        "INCREMENT n 2[1, 10]",
+                        "INCREMENT n 1[10]");
+    }
+
+    @Test
+    void flushReportsAnOverflowOnce() {
+        UpdateResponse response = new UpdateResponse(1, null, null, List.of(new Overflow("n", "7", "10")));
+        try (Producer producer = new Producer(
+                (laneIndex, updates, cancellation) -> CompletableFuture.completedFuture(response), 1, 50)) {
+            producer.increment("n", 7, BigDecimal.TEN);
+
+            assertThatThrownBy(producer::flush)
+                    .isInstanceOf(OverflowException.class)
+                    .hasMessageContaining("user 7");
+        }
     }
 
     @Test

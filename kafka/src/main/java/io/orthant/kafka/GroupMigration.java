@@ -125,7 +125,8 @@ final class GroupMigration {
                 cursor == null ? group.topics.getPartitionCount(partition.topic()) : cursor.partitionCount(),
                 end.lastRecord(),
                 end.readSpan(),
-                cursor == null ? 0 : cursor.orderedPartitionCount());
+                cursor == null ? 0 : cursor.orderedPartitionCount(),
+                null);
     }
 
     private void checkCommit(TopicPartition partition, CommitMetadata metadata, long cursorSequence) {

@@ -51,8 +51,10 @@ public final class GroupSeeker {
      * Returns the new offset of each partition.
      *
      * @param partitionIndexes empty for all partitions of the topics
+     * @param repeatsIncrements whether increments apply again; otherwise those that the group has passed are invalid records
      */
-    public Map<TopicPartition, Long> seekGroup(List<Integer> partitionIndexes, Target target) throws IOException {
+    public Map<TopicPartition, Long> seekGroup(List<Integer> partitionIndexes, Target target, boolean repeatsIncrements)
+            throws IOException {
         return runOnStoppedGroup(group -> {
             Map<TopicPartition, Long> offsets = new LinkedHashMap<>();
             for (TopicPartition partition : listPartitions(group, partitionIndexes)) {
@@ -62,8 +64,13 @@ public final class GroupSeeker {
             List<StreamChange> seeks = new ArrayList<>();
             offsets.forEach((partition, offset) -> {
                 String stream = group.getStream(partition);
-                long epoch = streams.getOrDefault(stream, PositionMap.ABSENT).getMaxEpoch() + 1;
-                seeks.add(StreamChange.ofSeek(stream, createPosition(group, partition, offset, epoch)));
+                PositionMap positions = streams.getOrDefault(stream, PositionMap.ABSENT);
+                long repeatedEndOffset =
+                        repeatsIncrements ? 0 : Math.max(positions.getMaxOffset(), findRepeatedEndOffset(positions));
+                seeks.add(StreamChange.ofSeek(
+                        stream,
+                        createPosition(group, partition, offset, repeatedEndOffset)
+                                .toStreamPosition(positions.getMaxEpoch() + 1)));
             });
             awaitResult(sender.changeStreams(seeks));
             return offsets;
@@ -84,7 +91,9 @@ public final class GroupSeeker {
                 PositionMap positions = streams.get(stream);
                 long startOffset = group.verifier.fetchStartOffset(partition);
                 if (positions != null && positions.getMinOffset() < startOffset) {
-                    StreamPosition start = createPosition(group, partition, startOffset, positions.getMaxEpoch());
+                    StreamPosition start = createPosition(
+                                    group, partition, startOffset, findRepeatedEndOffset(positions))
+                            .toStreamPosition(positions.getMaxEpoch());
                     advances.add(positions.createAdvance(stream, IdInterval.ALL, start));
                     offsets.put(partition, startOffset);
                 }
@@ -94,10 +103,19 @@ public final class GroupSeeker {
         });
     }
 
-    private static StreamPosition createPosition(KafkaGroup group, TopicPartition partition, long offset, long epoch) {
+    private static long findRepeatedEndOffset(PositionMap positions) {
+        return positions.listPositions().stream()
+                .filter(position -> !position.metadata().isEmpty())
+                .mapToLong(position -> PartitionPosition.of(position).resolveRepeatedEndOffset())
+                .max()
+                .orElse(0);
+    }
+
+    private static PartitionPosition createPosition(
+            KafkaGroup group, TopicPartition partition, long offset, long repeatedEndOffset) {
         return group.verifier
                 .createPosition(partition, offset, group.topics.getPartitionCount(partition.topic()))
-                .toStreamPosition(epoch);
+                .withRepeatedEndOffset(repeatedEndOffset);
     }
 
     /** Deletes the positions in the topics, or without a topic all of the group. Returns the number of partitions. */

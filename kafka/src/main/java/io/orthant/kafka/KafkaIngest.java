@@ -333,7 +333,7 @@ public final class KafkaIngest {
                 return;
             }
             try {
-                writer.addRecord(record, validator.decodeUpdate(record));
+                writer.addRecord(record);
             } catch (IllegalArgumentException e) {
                 recordError = e;
                 return;

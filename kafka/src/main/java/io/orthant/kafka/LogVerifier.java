@@ -46,7 +46,7 @@ final class LogVerifier {
         ReadSpan span = lastRecord == null
                 ? new ReadSpan(searchOffset, ConsumerRecord.NO_TIMESTAMP)
                 : new ReadSpan(lastRecord.offset(), lastRecord.timestamp());
-        return new PartitionPosition(offset, offset, null, partitionCount, lastRecord, span, 0);
+        return new PartitionPosition(offset, offset, null, partitionCount, lastRecord, span, 0, null);
     }
 
     /** The consumer's beginningOffsets would also store its result as the end offset, so that the lag reads 0. */

@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param lastRecord the last one before {@code offset}, if known; a restored Kafka reuses leader epochs, but not this
  * @param readSpan what else is known of the records before {@code offset}
  * @param orderedPartitionCount the partition count whose {@link GrowthBarriers} the group has passed, or 0
+ * @param repeatedEndOffset if not null, a seek has moved the group back, and the records below this offset may be applied already
  */
 record PartitionPosition(
         long firstOffset,
@@ -27,7 +28,8 @@ record PartitionPosition(
         int partitionCount,
         @Nullable RecordFingerprint lastRecord,
         @Nullable ReadSpan readSpan,
-        int orderedPartitionCount) {
+        int orderedPartitionCount,
+        @Nullable Long repeatedEndOffset) {
     /**
      * @param startOffset the group has read every committed record from here to the position's offset
      * @param maxTimestamp at least the timestamp of each of them
@@ -63,12 +65,36 @@ record PartitionPosition(
                 record == null || record.timestamp() <= span.maxTimestamp()
                         ? span
                         : new ReadSpan(span.startOffset(), record.timestamp()),
-                orderedPartitionCount);
+                orderedPartitionCount,
+                resolveRepeatedEndOffset() > nextOffset ? repeatedEndOffset : null);
     }
 
     PartitionPosition withPartitionCounts(int newPartitionCount, int newOrderedPartitionCount) {
         return new PartitionPosition(
-                firstOffset, offset, leaderEpoch, newPartitionCount, lastRecord, readSpan, newOrderedPartitionCount);
+                firstOffset,
+                offset,
+                leaderEpoch,
+                newPartitionCount,
+                lastRecord,
+                readSpan,
+                newOrderedPartitionCount,
+                repeatedEndOffset);
+    }
+
+    long resolveRepeatedEndOffset() {
+        return repeatedEndOffset == null ? 0 : repeatedEndOffset;
+    }
+
+    PartitionPosition withRepeatedEndOffset(long endOffset) {
+        return new PartitionPosition(
+                firstOffset,
+                offset,
+                leaderEpoch,
+                partitionCount,
+                lastRecord,
+                readSpan,
+                orderedPartitionCount,
+                endOffset > offset ? endOffset : null);
     }
 
     StreamPosition toStreamPosition(long epoch) {

@@ -2,17 +2,24 @@ package io.orthant.kafka;
 
 import io.orthant.client.ErrorCode;
 import io.orthant.client.OrthantException;
+import io.orthant.client.api.Overflow;
 import io.orthant.client.api.StreamChange;
 import io.orthant.client.api.StreamSegment;
+import io.orthant.client.api.StreamsResponse;
 import io.orthant.client.api.Update;
 import io.orthant.server.ingest.batch.IdScheme;
+import java.math.BigDecimal;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
@@ -54,7 +61,7 @@ final class PartitionWriter {
         }
     }
 
-    private record Request(StreamChange advance, RetriedCall<List<StreamSegment>> call) {}
+    private record Request(StreamChange advance, RetriedCall<StreamsResponse> call) {}
 
     private final TopicPartition partition;
     private final Services services;
@@ -88,14 +95,32 @@ final class PartitionWriter {
         orderedPartitionCount = readPosition.orderedPartitionCount();
     }
 
-    void addRecord(ConsumerRecord<byte[], byte[]> record, @Nullable Update update) {
-        boolean keepsRecord =
-                update != null && (update.getUserCount() > MAX_REQUEST_PAIRS || services.unknownUsers() != null);
+    /** @throws IllegalArgumentException if the record is invalid, and cannot be set aside */
+    void addRecord(ConsumerRecord<byte[], byte[]> record) {
+        Update update = services.validator().decodeUpdate(record);
+        long repeatedEndOffset =
+                Math.max(readPosition.resolveRepeatedEndOffset(), highestStartPosition.resolveRepeatedEndOffset());
+        if (isIncrement(update) && record.offset() < repeatedEndOffset) {
+            services.validator()
+                    .setRecordAside(
+                            record,
+                            "the increment may be applied already, since a seek has moved the group back from offset "
+                                    + repeatedEndOffset + "; seek to that offset, or seek with --repeat-increments");
+            update = null;
+        }
+        boolean keepsRecord = update != null
+                && (update.getUserCount() > MAX_REQUEST_PAIRS
+                        || services.unknownUsers() != null
+                        || isIncrement(update));
         addEntry(
                 readPosition.advanceTo(
                         record.offset() + 1, record.leaderEpoch().orElse(null), RecordFingerprint.of(record)),
                 update,
                 keepsRecord ? record : null);
+    }
+
+    private static boolean isIncrement(@Nullable Update update) {
+        return update != null && update.op() == Update.Op.INCREMENT;
     }
 
     /**
@@ -225,12 +250,51 @@ final class PartitionWriter {
 
     private long pollResponse() {
         Request sent = request;
-        List<StreamSegment> segments = sent == null ? null : sent.call().pollResult();
-        if (sent == null || segments == null) {
+        StreamsResponse response = sent == null ? null : sent.call().pollResult();
+        if (sent == null || response == null) {
             return 0;
         }
         request = null;
-        return recordResponse(sent.advance(), segments) ? acknowledgeBatch() : 0;
+        if (response.overflows() != null) {
+            reportOverflows(response.overflows());
+        }
+        return recordResponse(sent.advance(), response.segments()) ? acknowledgeBatch() : 0;
+    }
+
+    /** Attributes each overflow to the last record of the batch that increments its pair by that amount. */
+    private void reportOverflows(List<Overflow> overflows) {
+        Map<Overflow, Long> remainingCounts = overflows.stream()
+                .collect(Collectors.groupingBy(overflow -> overflow, HashMap::new, Collectors.counting()));
+        for (Entry entry : batch.reversed()) {
+            Update update = entry.update();
+            if (update == null || !isIncrement(update)) {
+                continue;
+            }
+            for (Overflow increment : listIncrements(update)) {
+                if (remainingCounts.merge(increment, -1L, Long::sum) >= 0) {
+                    try {
+                        services.validator().reportOverflow(Objects.requireNonNull(entry.record()), increment);
+                    } catch (IllegalArgumentException e) {
+                        refusal = refusal == null ? e : refusal;
+                    }
+                }
+            }
+        }
+        services.validator().syncDeadLetters();
+    }
+
+    /** Returns the pairs as a node applies them: one per user, with the sum of its values. */
+    private static List<Overflow> listIncrements(Update update) {
+        Map<String, BigDecimal> sums = new LinkedHashMap<>();
+        for (int index = 0; index < update.getUserCount(); index++) {
+            sums.merge(update.formatUserId(index), update.values().get(index), BigDecimal::add);
+        }
+        return sums.entrySet().stream()
+                .map(sum -> new Overflow(
+                        update.tag(),
+                        sum.getKey(),
+                        sum.getValue().stripTrailingZeros().toPlainString()))
+                .toList();
     }
 
     private long acknowledgeBatch() {
@@ -312,7 +376,7 @@ final class PartitionWriter {
                 new RetriedCall<>(
                         "Sending " + describeBatch() + " again",
                         () -> updates.isEmpty()
-                                ? CompletableFuture.completedFuture(List.of())
+                                ? CompletableFuture.completedFuture(StreamsResponse.EMPTY)
                                 : CompletableFuture.completedFuture(updates)
                                         .thenComposeAsync(
                                                 _ -> services.sender().changeStreams(List.of(advance), updates))));

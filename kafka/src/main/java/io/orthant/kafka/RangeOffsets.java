@@ -8,7 +8,6 @@ import io.orthant.client.api.StreamSegment;
 import io.orthant.client.api.Update;
 import io.orthant.server.ingest.batch.IdScheme;
 import io.orthant.server.replica.streams.PositionMap;
-import java.util.Arrays;
 import java.util.List;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
@@ -58,14 +57,11 @@ public final class RangeOffsets {
         if (update.getUserCount() == 0) {
             return isDue.test(0) ? update : null;
         }
-        Update remainder = new Update(
-                update.op(),
-                update.tag(),
-                Arrays.stream(update.userIds()).filter(isDue).toArray(),
-                update.stringIds().stream()
-                        .filter(userId -> isDue.test(
-                                StringId.parse(userId, idScheme.hash()).getPosition()))
-                        .toList());
+        Update remainder = update.selectUsers(index -> isDue.test(
+                index < update.userIds().length
+                        ? update.userIds()[index]
+                        : StringId.parse(update.formatUserId(index), idScheme.hash())
+                                .getPosition()));
         return remainder.getUserCount() == 0 ? null : remainder;
     }
 

@@ -1,5 +1,6 @@
 package io.orthant.kafka;
 
+import io.orthant.client.api.Overflow;
 import io.orthant.client.api.Update;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -32,8 +33,7 @@ final class RecordValidator {
     }
 
     synchronized void setRecordAside(ConsumerRecord<byte[], byte[]> record, String cause) {
-        String error = "invalid record in topic " + record.topic() + ", partition " + record.partition()
-                + ", at offset " + record.offset() + ": " + cause;
+        String error = "invalid record in " + describeRecord(record) + ": " + cause;
         if (deadLetters == null) {
             throw new IllegalArgumentException(error + "; to set such records aside, use --dead-letter-file");
         }
@@ -43,6 +43,21 @@ final class RecordValidator {
             throw new UncheckedIOException(e);
         }
         LOGGER.warn("{}", error);
+    }
+
+    /** Reports a record of which only the increments that overflowed are not applied. Its offset is stored already. */
+    synchronized void reportOverflow(ConsumerRecord<byte[], byte[]> record, Overflow overflow) {
+        String cause = overflow.describe() + "; the record's other increments are applied";
+        if (deadLetters == null) {
+            String error = "overflow in " + describeRecord(record) + ": " + cause;
+            LOGGER.error("{}", error);
+            throw new IllegalArgumentException(error + ". The next start continues after it");
+        }
+        setRecordAside(record, cause);
+    }
+
+    private static String describeRecord(ConsumerRecord<byte[], byte[]> record) {
+        return "topic " + record.topic() + ", partition " + record.partition() + ", at offset " + record.offset();
     }
 
     /** An offset may pass a record that was set aside only after this. */

@@ -3,10 +3,10 @@ package io.orthant.kafka;
 import io.orthant.bitmap.expression.TagNames;
 import io.orthant.client.OrthantClient;
 import io.orthant.client.api.Update;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -38,8 +38,7 @@ final class UnknownUsers {
     }
 
     private static Stream<String> streamAddedUsers(Update update) {
-        return update.op() == Update.Op.ADD
-                ? Stream.concat(Arrays.stream(update.userIds()).mapToObj(Long::toString), update.stringIds().stream())
-                : Stream.empty();
+        return IntStream.range(0, update.addsUsers() ? update.getUserCount() : 0)
+                .mapToObj(update::formatUserId);
     }
 }

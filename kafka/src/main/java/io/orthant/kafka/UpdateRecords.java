@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -66,6 +67,7 @@ final class UpdateRecords {
             String unknownField = null;
             String removalField = null;
             boolean hasPayload = false;
+            ValueFields valueFields = new ValueFields();
             for (String field = json.nextFieldName(); field != null; field = json.nextFieldName()) {
                 JsonToken token = json.nextToken();
                 switch (field) {
@@ -102,6 +104,9 @@ final class UpdateRecords {
                             unknownField = unknownField == null ? field : unknownField;
                             removalField = token.isScalarValue() && marksRemoval(field, json) ? field : removalField;
                         }
+                        if (token != JsonToken.VALUE_NULL && ValueFields.isValueField(field)) {
+                            valueFields.readField(field, json);
+                        }
                         json.skipChildren();
                     }
                 }
@@ -113,9 +118,6 @@ final class UpdateRecords {
             check(
                     op == null || op == Update.Op.DELETE || suppressToken != JsonToken.VALUE_TRUE,
                     "suppress needs op delete");
-            if (op == Update.Op.ADD && removalField != null) {
-                throw createFieldError("op is add, but a removal is marked by", removalField);
-            }
             if (op == Update.Op.DELETE) {
                 if (unknownField != null) {
                     throw createFieldError("op delete removes users from every tag, and does not take", unknownField);
@@ -127,11 +129,17 @@ final class UpdateRecords {
                 op = suppressToken == JsonToken.VALUE_TRUE ? Update.Op.SUPPRESS : op;
                 tag = "";
             }
+            tag = op == Update.Op.ASSIGN && tag == null ? "" : tag;
             if (op == null || tag == null || userIds == null) {
                 throw new IllegalArgumentException(
                         (op == null ? "op" : tag == null ? "tag" : "user_ids") + " is missing");
             }
-            return new Update(op, tag, userIds, stringIds);
+            Update update = valueFields.createUpdate(op, tag, userIds, stringIds, scheme);
+            if (update.addsUsers() && removalField != null) {
+                throw createFieldError(
+                        "op is " + op.name().toLowerCase(Locale.ROOT) + ", but a removal is marked by", removalField);
+            }
+            return update;
         } catch (IOException e) {
             throw new IllegalArgumentException(
                     "invalid JSON: "
@@ -158,9 +166,12 @@ final class UpdateRecords {
             case "add" -> Update.Op.ADD;
             case "remove" -> Update.Op.REMOVE;
             case "delete" -> Update.Op.DELETE;
+            case "put" -> Update.Op.PUT;
+            case "increment" -> Update.Op.INCREMENT;
+            case "assign" -> Update.Op.ASSIGN;
             default ->
-                throw new IllegalArgumentException(
-                        "op is " + TagNames.describe(text) + "; expected add, remove or delete");
+                throw new IllegalArgumentException("op is " + TagNames.describe(text)
+                        + "; expected add, remove, delete, put, increment or assign");
         };
     }
 

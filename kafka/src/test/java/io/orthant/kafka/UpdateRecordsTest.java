@@ -25,6 +25,15 @@ class UpdateRecordsTest {
             {`isDeleted`:true,`op`:`add`,`tag`:`a`,`user_id`:1}        | removal is marked by the field "isDeleted"
             {`op`:`add`,`tag`:`a`,`user_id`:1,`deleted_at`:1799559400} | removal is marked by the field "deleted_at"
             {`op`:`add`,`tag`:`a`,`user_id`:1,`__op`:`d`}              | removal is marked by the field "__op"
+            {`op`:`put`,`tag`:`a`,`user_id`:1}                         | each of the 1 user IDs, but has 0 values
+            {`op`:`put`,`tag`:`a`,`user_ids`:[1,2],`value`:3}          | each of the 2 user IDs, but has 1 values
+            {`op`:`put`,`tag`:`a`,`user_id`:1,`value`:0.1234567}       | "0.1234567" has more than 6 decimal places
+            {`op`:`put`,`tag`:`a`,`user_id`:1,`values`:[null]}         | "null" is not a number
+            {`op`:`put`,`tag`:`a`,`user_id`:1,`value`:1,`__op`:`d`}    | op is put, but a removal is marked
+            {`op`:`increment`,`tag`:`a`,`user_ids`:[1,1],`values`:[9e11,9e11]} | user 1 add up to 1800000000000
+            {`op`:`assign`,`tag`:`a`,`user_id`:1}                      | needs one prefix
+            {`op`:`assign`,`prefix`:``,`user_id`:1}                    | the prefix is empty
+            {`op`:`assign`,`prefix`:`b`,`tag`:`a`,`user_id`:1}         | does not start with the prefix
             {`schema`:{},`payload`:{`op`:`add`,`tag`:`a`,`user_id`:1}} | Kafka Connect
             """)
     void refusesARecordWhoseMeaningIsInDoubt(String value, String cause) {
@@ -40,6 +49,9 @@ class UpdateRecordsTest {
             {`op`:`add`,`tag`:`a`,`user_id`:1,`__op`:`c`,`was_deleted`:true}               | ADD
             {`op`:`add`,`tag`:`a`,`user_id`:1,`reason`:`deleted`,`payload`:{`op`:`drop`}}  | ADD
             {`op`:`add`,`tag`:`a`,`user_id`:1,`action`:`remove_from_cart`,`op_code`:12}    | ADD
+            {`op`:`add`,`tag`:`a`,`user_id`:1,`value`:{`x`:[]},`values`:[[1]],`prefix`:7}  | ADD
+            {`op`:`assign`,`prefix`:`a`,`user_id`:1,`__deleted`:`true`}                    | ASSIGN
+            {`value`:`19.99`,`op`:`increment`,`tag`:`a`,`user_id`:1}                       | INCREMENT
             {`op`:`remove`,`tag`:`a`,`user_id`:1,`__deleted`:`true`,`suppress`:false}      | REMOVE
             """)
     void ignoresFieldsThatChangeNothing(String value, Update.Op op) {

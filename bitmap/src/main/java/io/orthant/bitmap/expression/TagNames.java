@@ -5,6 +5,7 @@ import java.text.Normalizer;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /** Normalization, validation, order and quoting of tag names. */
 public final class TagNames {
@@ -61,6 +62,18 @@ public final class TagNames {
             }
         }
         throw createError(prefix, "is longer than " + MAX_UTF8_BYTES + " UTF-8 bytes");
+    }
+
+    /** Throws {@link IllegalArgumentException} unless an {@code assign} may have this normalized prefix and tag. */
+    public static void checkAssignment(String prefix, @Nullable String tag) {
+        if (prefix.isEmpty()) {
+            throw new IllegalArgumentException(
+                    "the prefix is empty, which would remove the users from every other tag");
+        }
+        if (tag != null && !tag.startsWith(prefix)) {
+            throw new IllegalArgumentException(
+                    "the tag " + describe(tag) + " does not start with the prefix " + describe(prefix));
+        }
     }
 
     /** Returns {@code name} as it is written in an expression: bare if possible, otherwise in double quotes. */

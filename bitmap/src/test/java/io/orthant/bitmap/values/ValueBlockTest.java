@@ -62,24 +62,24 @@ class ValueBlockTest {
         }
 
         private long applyEdit(ValueEditor editor, int choice, int row, long value) {
-            switch (choice) {
+            return switch (choice) {
                 case 0 -> {
                     values.remove(row);
-                    return editor.removeRow(row);
+                    yield editor.removeRow(row);
                 }
                 case 1 -> {
                     values.putIfAbsent(row, Decimals.ONE);
-                    return editor.addRow(row);
+                    yield editor.addRow(row);
                 }
                 case 7 -> {
                     values.merge(row, value, (old, added) -> Decimals.isValid(old + added) ? old + added : old);
-                    return editor.incrementValue(row, value);
+                    yield editor.incrementValue(row, value);
                 }
                 default -> {
                     values.put(row, value);
-                    return editor.putValue(row, value);
+                    yield editor.putValue(row, value);
                 }
-            }
+            };
         }
 
         ValueBlock openBlock() {

@@ -3,6 +3,7 @@ package io.orthant.testkit.simulator;
 import io.orthant.client.api.StreamChange;
 import io.orthant.client.api.StreamPosition;
 import io.orthant.client.api.StreamSegment;
+import io.orthant.client.api.StreamsResponse;
 import io.orthant.client.api.Update;
 import io.orthant.kafka.RangeOffsets;
 import io.orthant.kafka.StreamSender;
@@ -103,7 +104,8 @@ final class ModelConsumer {
     private Request sendRequest(int nextOffset, List<Update> updates) {
         StreamChange advance =
                 offsets.createAdvance(new StreamPosition(offsets.getEpoch(), nextOffset, "at " + nextOffset));
-        return new Request(advance, sender.changeStreams(List.of(advance), updates));
+        return new Request(
+                advance, sender.changeStreams(List.of(advance), updates).thenApply(StreamsResponse::segments));
     }
 
     private boolean recordResponse(Request request) {

@@ -10,6 +10,7 @@ import io.orthant.bitmap.storage.RangeVersion;
 import io.orthant.client.api.IdType;
 import io.orthant.client.api.StreamChange;
 import io.orthant.client.api.StreamSegment;
+import io.orthant.client.api.StreamsResponse;
 import io.orthant.client.api.Update;
 import io.orthant.raft.Member;
 import io.orthant.server.backup.RangeFile;
@@ -161,9 +162,9 @@ final class StreamRun {
         }
     }
 
-    private CompletableFuture<List<StreamSegment>> sendRequest(List<StreamChange> changes, List<Update> updates) {
+    private CompletableFuture<StreamsResponse> sendRequest(List<StreamChange> changes, List<Update> updates) {
         sentRequests.add(new Request(changes, updates));
-        return deliverRequest(sentRequests.getLast());
+        return deliverRequest(sentRequests.getLast()).thenApply(segments -> new StreamsResponse(segments, null));
     }
 
     private CompletableFuture<List<StreamSegment>> deliverRequest(Request request) {

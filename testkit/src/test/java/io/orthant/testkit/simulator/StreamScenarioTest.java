@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.orthant.client.api.StreamChange;
 import io.orthant.client.api.StreamSegment;
+import io.orthant.client.api.StreamsResponse;
 import io.orthant.client.api.Update;
 import io.orthant.server.coordinator.write.protocol.WriteOptions;
 import io.orthant.server.ingest.batch.IdScheme;
@@ -65,7 +66,7 @@ class StreamScenarioTest {
                 .noneMatch(CompletableFuture::isCompletedExceptionally);
     }
 
-    private CompletableFuture<List<StreamSegment>> sendRequest(List<StreamChange> changes, List<Update> updates) {
+    private CompletableFuture<StreamsResponse> sendRequest(List<StreamChange> changes, List<Update> updates) {
         long[] userIds = updates.stream()
                 .flatMapToLong(update -> Arrays.stream(update.userIds()))
                 .toArray();
@@ -76,7 +77,7 @@ class StreamScenarioTest {
                         updates.isEmpty() ? null : ScenarioOperator.createAddition("a", userIds),
                         WriteOptions.withTimeout(Duration.ofSeconds(1)));
         responses.add(response);
-        return response;
+        return response.thenApply(segments -> new StreamsResponse(segments, null));
     }
 
     private void loseAndReplayRecord(long userId, String firstLostId, String secondLostId, String laggingId) {

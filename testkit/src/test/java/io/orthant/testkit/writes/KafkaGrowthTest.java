@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.orthant.client.api.StreamChange;
-import io.orthant.client.api.StreamSegment;
+import io.orthant.client.api.StreamsResponse;
 import io.orthant.client.api.Update;
 import io.orthant.testkit.cluster.Waits;
 import java.io.IOException;
@@ -120,7 +120,7 @@ class KafkaGrowthTest extends KafkaTestBase {
                 return removal.completeOnTimeout(0L, 10, TimeUnit.SECONDS)
                         .thenCompose(_ -> client.changeStreamsAsync(changes, updates));
             }
-            CompletableFuture<List<StreamSegment>> response = client.changeStreamsAsync(changes, updates);
+            CompletableFuture<StreamsResponse> response = client.changeStreamsAsync(changes, updates);
             // Without a barrier, the first request of partition 1 has both of its records.
             if (changes.getFirst().stream().endsWith("/1")) {
                 response.thenRun(() -> removal.complete(0L));
@@ -225,12 +225,12 @@ class KafkaGrowthTest extends KafkaTestBase {
                 .join();
     }
 
-    static CompletableFuture<List<StreamSegment>> sendWithDelayInFirstPartition(
+    static CompletableFuture<StreamsResponse> sendWithDelayInFirstPartition(
             List<StreamChange> changes, List<Update> updates) {
         return sendWithDelay(0, changes, updates);
     }
 
-    private static CompletableFuture<List<StreamSegment>> sendWithDelay(
+    private static CompletableFuture<StreamsResponse> sendWithDelay(
             int partitionIndex, List<StreamChange> changes, List<Update> updates) {
         boolean isDelayed = !updates.isEmpty() && changes.getFirst().stream().endsWith("/" + partitionIndex);
         return new CompletableFuture<Long>()

@@ -185,7 +185,7 @@ class KafkaRecordTest extends KafkaTestBase {
                     .hasMessageContainingAll("forbidden", "offsets 4 to 4 of scoped-0");
             assertThatThrownBy(new Ingest(topic).withClient(admin)::runToEnd)
                     .hasMessageContaining("the token's tag prefix");
-            new Ingest(topic).withClient(admin).createSeeker().seekGroup(List.of(), new Target.GroupOffset());
+            new Ingest(topic).withClient(admin).createSeeker().seekGroup(List.of(), new Target.GroupOffset(), false);
             assertThat(new Ingest(topic).withClient(admin).runToEnd()).isOne();
         }
     }

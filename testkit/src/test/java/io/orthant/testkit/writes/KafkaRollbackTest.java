@@ -10,6 +10,7 @@ import io.orthant.client.api.QueryOptions;
 import io.orthant.client.api.StreamChange;
 import io.orthant.client.api.StreamPosition;
 import io.orthant.client.api.StreamSegment;
+import io.orthant.client.api.StreamsResponse;
 import io.orthant.client.api.Update;
 import io.orthant.kafka.GroupSeeker.Target;
 import io.orthant.kafka.StreamSender;
@@ -68,11 +69,13 @@ class KafkaRollbackTest extends KafkaTestBase {
         // The first range acknowledges the first request, and then returns to its state before it.
         StreamSender sender = interceptUpdates((changes, updates) -> isLost.getAndSet(true)
                 ? client.changeStreamsAsync(changes, updates)
-                : CompletableFuture.completedFuture(List.of(new StreamSegment(
-                        changes.getFirst().stream(),
-                        0,
-                        (long) SPLIT_ID,
-                        changes.getFirst().position()))));
+                : CompletableFuture.completedFuture(new StreamsResponse(
+                        List.of(new StreamSegment(
+                                changes.getFirst().stream(),
+                                0,
+                                (long) SPLIT_ID,
+                                changes.getFirst().position())),
+                        null)));
 
         ingestToEnd(topic, sender);
 

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.orthant.client.api.StreamChange;
 import io.orthant.client.api.StreamPosition;
 import io.orthant.client.api.StreamSegment;
+import io.orthant.client.api.StreamsResponse;
 import io.orthant.client.api.Update;
 import io.orthant.kafka.GroupSeeker.Target;
 import io.orthant.kafka.StreamSender;
@@ -133,7 +134,7 @@ class KafkaSeekTest extends KafkaTestBase {
         }
         restorePosition(topic, StreamPosition.ABSENT);
         StreamSender sender = (changes, updates) -> changes.getFirst().op() == StreamChange.Op.READ
-                ? CompletableFuture.completedFuture(segments)
+                ? CompletableFuture.completedFuture(new StreamsResponse(segments, null))
                 : client.changeStreamsAsync(changes, updates);
 
         if (seekCount == 1) {

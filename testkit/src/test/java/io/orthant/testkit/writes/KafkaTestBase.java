@@ -201,7 +201,7 @@ abstract class KafkaTestBase {
 
     static Map<TopicPartition, Long> seekGroup(String topic, Target target, Integer... partitionIndexes)
             throws IOException {
-        return new Ingest(topic).createSeeker().seekGroup(List.of(partitionIndexes), target);
+        return new Ingest(topic).createSeeker().seekGroup(List.of(partitionIndexes), target, false);
     }
 
     /** Passes the requests with updates to {@code updateSender}, and the others to the cluster. */
@@ -225,7 +225,9 @@ abstract class KafkaTestBase {
     }
 
     static List<StreamSegment> changeStream(StreamChange change, Update... updates) {
-        return client.changeStreamsAsync(List.of(change), List.of(updates)).join();
+        return client.changeStreamsAsync(List.of(change), List.of(updates))
+                .join()
+                .segments();
     }
 
     /** Returns the position that all ranges have in partition 0. */

@@ -188,6 +188,12 @@ public final class IngestCommand {
                 description = "Repeatable. Default: all partitions.")
         private List<Integer> partitionIndexes = List.of();
 
+        @Option(
+                names = "--repeat-increments",
+                description =
+                        "Apply the increments after an earlier position again. By default they are invalid records.")
+        private boolean repeatsIncrements;
+
         @ArgGroup(multiplicity = "1")
         private Action action = new Action();
 
@@ -210,7 +216,7 @@ public final class IngestCommand {
                 } else {
                     Map<TopicPartition, Long> offsets = action.skipsDeleted
                             ? seeker.skipDeletedRecords(partitionIndexes)
-                            : seeker.seekGroup(partitionIndexes, action.toTarget());
+                            : seeker.seekGroup(partitionIndexes, action.toTarget(), repeatsIncrements);
                     offsets.forEach((partition, offset) ->
                             System.out.println(partition + " continues at offset " + offset + "."));
                     if (offsets.isEmpty()) {

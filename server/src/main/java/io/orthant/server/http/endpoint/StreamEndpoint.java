@@ -43,12 +43,14 @@ record StreamEndpoint(WriteCoordinator writes, Field<Updates> updatesField) {
         WriteOptions options =
                 new WriteOptions(null, 0, request.getTimeout(QueryEndpoints.DEFAULT_TIMEOUT), request.getTrace());
         return writes.changeStreams(changes, batch, options)
-                .thenApply(segments -> new StreamsResponse(segments.stream()
-                        .map(segment -> new StreamSegment(
-                                segment.stream().substring(namespace.length()),
-                                segment.fromId(),
-                                segment.toId(),
-                                segment.position()))
-                        .toList()));
+                .thenApply(segments -> new StreamsResponse(
+                        segments.stream()
+                                .map(segment -> new StreamSegment(
+                                        segment.stream().substring(namespace.length()),
+                                        segment.fromId(),
+                                        segment.toId(),
+                                        segment.position()))
+                                .toList(),
+                        null));
     }
 }

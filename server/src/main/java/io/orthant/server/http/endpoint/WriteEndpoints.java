@@ -160,11 +160,17 @@ public final class WriteEndpoints {
         // Counted here, so that the event loop does not read the batch.
         long deletionCount = updates.deletedIdCount() > 0 ? batch.countPairs(Kind::deletesUsers) : 0;
         long additionCount = batch.skipsUnknownUsers() ? batch.countPairs(Kind::addsUsers) : 0;
-        return writes.update(batch, getWriteOptions(request))
+        WriteOptions options = getWriteOptions(request);
+        if (updates.hasIncrements() && options.producerId() == null) {
+            throw Parameters.createError(
+                    "op \"increment\" needs \"producer_id\" and \"sequence\", so that a retry does not count twice");
+        }
+        return writes.update(batch, options)
                 .thenApply(count -> new UpdateResponse(
                         updates.submittedPairCount(),
                         deletionCount > 0 ? new DeleteResponse(count, deletionCount - count) : null,
-                        batch.skipsUnknownUsers() ? new UserMatches(additionCount - count, count) : null));
+                        batch.skipsUnknownUsers() ? new UserMatches(additionCount - count, count) : null,
+                        null));
     }
 
     private CompletableFuture<?> deleteUsers(Request request) {

@@ -2,6 +2,7 @@ package io.orthant.server.http.parameter;
 
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
+import io.orthant.bitmap.Decimals;
 import io.orthant.bitmap.expression.TagNames;
 import io.orthant.client.ErrorCode;
 import io.orthant.client.OrthantException;
@@ -78,6 +79,18 @@ final class JsonValues {
             throw createMismatch(parser, "an integer in [0, 2^63), as a number or a decimal string");
         }
         return id;
+    }
+
+    /** Returns millionths. It reads the digits of a number, so none is rounded to binary. */
+    static long readDecimal(JsonParser parser) throws IOException {
+        if (!parser.currentToken().isNumeric() && !parser.hasToken(JsonToken.VALUE_STRING)) {
+            throw createMismatch(parser, "a number or a decimal string");
+        }
+        try {
+            return Decimals.parse(parser.getText());
+        } catch (IllegalArgumentException e) {
+            throw new IllegalArgumentException(TagNames.describe(parser.getText()) + " " + e.getMessage(), e);
+        }
     }
 
     static long readLastId(JsonParser parser) throws IOException {

@@ -2,7 +2,9 @@ package io.orthant.server.http.parameter;
 
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
+import io.orthant.bitmap.expression.TagNames;
 import io.orthant.bitmap.ids.IdSet;
+import io.orthant.bitmap.ids.IdValues;
 import io.orthant.bitmap.ids.StringId;
 import io.orthant.bitmap.ids.UpdateBatch;
 import io.orthant.client.ErrorCode;
@@ -12,11 +14,13 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 
 /** Reads the {@code updates} array straight into a batch, with no object per update. */
 final class UpdatesReader {
     private static final int MAX_PAIR_COUNT = 1_000_000;
-    private static final List<String> FIELD_NAMES = List.of("op", "tag", "user_ids", "suppress");
+    private static final List<String> FIELD_NAMES = List.of("op", "tag", "user_ids", "suppress", "values", "prefix");
 
     private final JsonParser parser;
     private final IdScheme scheme;
@@ -24,6 +28,7 @@ final class UpdatesReader {
     private long[] userIds = new long[16];
     private int pairCount;
     private int deletedIdCount;
+    private boolean hasIncrements;
 
     private UpdatesReader(JsonParser parser, IdScheme scheme) {
         this.parser = parser;
@@ -37,15 +42,12 @@ final class UpdatesReader {
         while (parser.nextToken() != JsonToken.END_ARRAY) {
             reader.readUpdate(batch);
         }
-        return new Updates(batch.build(), reader.pairCount, reader.deletedIdCount);
+        return new Updates(batch.build(), reader.pairCount, reader.deletedIdCount, reader.hasIncrements);
     }
 
     static IdSet readUserIds(JsonParser parser, IdScheme scheme) throws IOException {
         UpdatesReader reader = new UpdatesReader(parser, scheme);
-        int idCount = reader.readIds();
-        return scheme.hasStrings()
-                ? IdSet.ofStrings(reader.stringIds)
-                : IdSet.of(Arrays.copyOf(reader.userIds, idCount));
+        return reader.takeIds(reader.readIds());
     }
 
     private void readUpdate(UpdateBatch.Builder batch) throws IOException {
@@ -54,6 +56,8 @@ final class UpdatesReader {
         String tag = null;
         int idCount = -1;
         Boolean suppresses = null;
+        long[] values = null;
+        String prefix = null;
         int firstPairCount = pairCount;
         int seenFieldMask = 0;
         for (String name = parser.nextFieldName(); name != null; name = parser.nextFieldName()) {
@@ -73,6 +77,8 @@ final class UpdatesReader {
                 case "tag" -> tag = JsonValues.readTag(parser);
                 case "user_ids" -> idCount = readIds();
                 case "suppress" -> suppresses = JsonValues.readBoolean(parser);
+                case "values" -> values = readValues();
+                case "prefix" -> prefix = JsonValues.readPrefix(parser);
                 default -> throw new AssertionError("no reader for the field " + name);
             }
         }
@@ -87,18 +93,75 @@ final class UpdatesReader {
         } else if (kind != null && suppresses != null) {
             throw new IllegalArgumentException("the field \"suppress\" needs op \"delete\"");
         }
-        if (kind == null || tag == null || idCount < 0) {
-            String missingName = kind == null ? "op" : tag == null ? "tag" : "user_ids";
-            throw new IllegalArgumentException("the field \"" + missingName + "\" is required");
+        kind = requireField(kind, "op");
+        if (values != null && !kind.hasValues()) {
+            throw new IllegalArgumentException("the field \"values\" needs op \"put\" or \"increment\"");
         }
-        if (scheme.hasStrings()) {
-            IdSet ids = IdSet.ofStrings(stringIds);
-            // The objects take more than the whole body, and the batch is about to grow by as much.
-            stringIds.clear();
-            batch.append(kind, tag, ids);
+        if (prefix != null && !kind.hasPrefix()) {
+            throw new IllegalArgumentException("the field \"prefix\" needs op \"assign\"");
+        }
+        String name = kind.hasPrefix() ? requireField(prefix, "prefix") : requireField(tag, "tag");
+        if (idCount < 0) {
+            throw createMissingFieldError("user_ids");
+        }
+        if (kind.hasPrefix() || kind.hasValues()) {
+            throw new IllegalArgumentException("values and assignments are not supported yet");
+        }
+        if (kind.hasPrefix()) {
+            TagNames.checkAssignment(name, tag);
+            batch.appendAssignment(name, tag, takeIds(idCount));
+        } else if (kind.hasValues()) {
+            hasIncrements |= kind == UpdateBatch.Kind.INCREMENT;
+            batch.appendValues(kind, name, takePairs(kind, pairCount - firstPairCount, requireField(values, "values")));
+        } else if (scheme.hasStrings()) {
+            batch.append(kind, name, takeIds(idCount));
         } else {
-            batch.append(kind, tag, userIds, idCount);
+            batch.append(kind, name, userIds, idCount);
         }
+    }
+
+    private static <T> T requireField(@Nullable T value, String name) {
+        if (value == null) {
+            throw createMissingFieldError(name);
+        }
+        return value;
+    }
+
+    private static IllegalArgumentException createMissingFieldError(String name) {
+        return new IllegalArgumentException("the field \"" + name + "\" is required");
+    }
+
+    private IdSet takeIds(int idCount) {
+        IdSet ids = scheme.hasStrings() ? IdSet.ofStrings(stringIds) : IdSet.of(Arrays.copyOf(userIds, idCount));
+        // The objects take more than the whole body, and the batch is about to grow by as much.
+        stringIds.clear();
+        return ids;
+    }
+
+    private IdValues takePairs(UpdateBatch.Kind kind, int idCount, long[] values) {
+        if (values.length != idCount) {
+            throw new IllegalArgumentException(
+                    "\"values\" has " + values.length + " elements, but \"user_ids\" has " + idCount);
+        }
+        boolean addsRepeats = kind == UpdateBatch.Kind.INCREMENT;
+        IdValues pairs = scheme.hasStrings()
+                ? IdValues.ofStrings(stringIds, values, addsRepeats)
+                : IdValues.ofIntegers(Arrays.copyOf(userIds, idCount), values, addsRepeats);
+        stringIds.clear();
+        return pairs;
+    }
+
+    private long[] readValues() throws IOException {
+        JsonValues.expectToken(parser, JsonToken.START_ARRAY, "an array");
+        LongStream.Builder values = LongStream.builder();
+        for (int count = 1; parser.nextToken() != JsonToken.END_ARRAY; count++) {
+            if (count > MAX_PAIR_COUNT) {
+                throw new OrthantException(
+                        ErrorCode.LIMIT_EXCEEDED, "the limit is " + MAX_PAIR_COUNT + " values in one request");
+            }
+            values.add(JsonValues.readDecimal(parser));
+        }
+        return values.build().toArray();
     }
 
     private UpdateBatch.Kind readKind() throws IOException {
@@ -106,7 +169,12 @@ final class UpdatesReader {
             case "add" -> UpdateBatch.Kind.ADD;
             case "remove" -> UpdateBatch.Kind.REMOVE;
             case "delete" -> UpdateBatch.Kind.DELETE_USERS;
-            default -> throw JsonValues.createMismatch(parser, "\"add\", \"remove\" or \"delete\"");
+            case "put" -> UpdateBatch.Kind.PUT;
+            case "increment" -> UpdateBatch.Kind.INCREMENT;
+            case "assign" -> UpdateBatch.Kind.ASSIGN;
+            default ->
+                throw JsonValues.createMismatch(
+                        parser, "\"add\", \"remove\", \"delete\", \"put\", \"increment\" or \"assign\"");
         };
     }
 

@@ -63,7 +63,7 @@ class ParametersTest {
             {"updates": [                            | not valid JSON at line 1, column 14
             expression=a                             | not valid JSON
             {"updates": [null]}                      | updates[0]: expected an object but found null
-            {"updates": [{"op": "ADD"}]}             | updates[0].op: expected "add", "remove" or "delete" but found "ADD"
+            {"updates": [{"op": "ADD"}]}             | updates[0].op: expected "add", "remove", "delete", "put", "increment" or "assign" but found "ADD"
             {"updates": [{"op": "add", "tag": "a"}]} | updates[0]: the field "user_ids" is required
             {"updates": [{"user_id": 1}]}            | updates[0].user_id: unknown field; did you mean "user_ids"?
             {"updates": [{"tag": null, "tag": "b"}]} | updates[0].tag: the field occurs more than once

@@ -48,7 +48,8 @@ public record TagScope(@Nullable String prefix, boolean allowsNewUsers) {
     public void checkBatch(UpdateBatch batch) {
         for (UpdateBatch.Cursor update = batch.openCursor(); prefix != null && update.next(); ) {
             switch (update.getKind()) {
-                case ADD, REMOVE, CLEAR, DROP -> checkTag(update.getTag());
+                case ADD, REMOVE, CLEAR, DROP, PUT, INCREMENT -> checkTag(update.getTag());
+                case ASSIGN, UNASSIGN -> checkTags(TagSet.ofPrefix(update.getPrefix()));
                 case DELETE_USERS, SUPPRESS_USERS, UNSUPPRESS_USERS -> checkUserChange();
                 // Any add makes its users known too.
                 case ADD_KNOWN_USERS -> {}
