@@ -35,7 +35,7 @@ final class EditStream {
     private static final AtomicLong LAST_ROW_EPOCH = new AtomicLong();
 
     private final NativeHeap heap;
-    private final long rowEpoch = createRowEpoch();
+    private final long rowEpoch = LAST_ROW_EPOCH.incrementAndGet();
 
     /** Rings, indexed by the number of the segment: its address, and the range's clock at its last edit. */
     private long[] segments = new long[1];
@@ -52,11 +52,6 @@ final class EditStream {
 
     EditStream(NativeHeap heap) {
         this.heap = heap;
-    }
-
-    /** Returns an epoch that no stream has. */
-    static long createRowEpoch() {
-        return LAST_ROW_EPOCH.incrementAndGet();
     }
 
     synchronized EditPosition getPosition() {

@@ -55,6 +55,14 @@ final class RangeContent {
     /** See {@link RangeVersion#ownsTag}. */
     int birthSeconds;
 
+    /** The recent edits that have led to this content. A fork reads the same stream, and starts its own if it is edited. */
+    EditStream stream;
+
+    EditPosition editPosition;
+
+    /** Whether this content appends to {@link #stream}, and closes it. */
+    private boolean ownsStream;
+
     private @Nullable PageWriter writer;
 
     /** Takes over {@code dictionary}. */
@@ -65,6 +73,9 @@ final class RangeContent {
         names = heap.getTagDictionary();
         directory = new TagDirectory(heap);
         coldLog = new ColdEditLog();
+        stream = new EditStream(heap);
+        editPosition = stream.getPosition();
+        ownsStream = true;
     }
 
     private RangeContent(RangeContent original, TagDirectory directory, EditLog log, ColdEditLog coldLog) {
@@ -82,11 +93,21 @@ final class RangeContent {
         visibleShare = original.visibleShare;
         clockSeconds = original.clockSeconds;
         birthSeconds = original.birthSeconds;
+        stream = original.stream;
+        editPosition = original.editPosition;
         replaceSource(original.source);
     }
 
     RangeContent fork() {
         return new RangeContent(this, directory.fork(), log, coldLog.fork());
+    }
+
+    /** Returns a fork that takes the place of this content in its store, and so continues its edit stream. */
+    RangeContent forkForWriter() {
+        RangeContent fork = fork();
+        fork.ownsStream = ownsStream;
+        ownsStream = false;
+        return fork;
     }
 
     /** Returns a fork without the tags outside {@code tags}. It holds unsaved edits only if a cold tag needs them. */
@@ -107,6 +128,9 @@ final class RangeContent {
     }
 
     void release() {
+        if (ownsStream) {
+            stream.close();
+        }
         directory.release();
         dictionary.release();
         if (source != null) {
@@ -160,6 +184,26 @@ final class RangeContent {
     /** Every change of a tag passes through here. */
     private void appendBatch(EditBatch batch) {
         log = log.withBatch(batch);
+        if (!ownsStream) {
+            startRowEpoch();
+        }
+        // Catching up with more than this many edits would cost more than an evaluation.
+        long maxEditCount = dictionary.getRowCount() / 2;
+        stream.appendEdits(
+                index -> EditCursor.encodeEdit(batch.getTagId(index), batch.getKind(index), batch.getRow(index)),
+                batch.getEditCount(),
+                clockSeconds,
+                maxEditCount);
+        editPosition = stream.getPosition();
+    }
+
+    private void startRowEpoch() {
+        if (ownsStream) {
+            stream.close();
+        }
+        stream = new EditStream(heap);
+        editPosition = stream.getPosition();
+        ownsStream = true;
     }
 
     /** Maps the IDs of {@code batch} to rows, and applies its suppressions. Every write passes through here. */
@@ -169,6 +213,7 @@ final class RangeContent {
 
     /** Hides the users outside {@code newInterval}. */
     void restrictInterval(IdInterval newInterval) {
+        startRowEpoch();
         interval = newInterval;
         dictionary.restrict(newInterval);
         RowSet knownRows = readRows(KNOWN_USERS);

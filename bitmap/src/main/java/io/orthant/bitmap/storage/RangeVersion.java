@@ -85,6 +85,19 @@ public final class RangeVersion {
         return new RangeVersion(switched);
     }
 
+    public EditPosition getEditPosition() {
+        return getContent().editPosition;
+    }
+
+    /**
+     * Returns the edits of {@code tagIds} that lead from the version at {@code from} to this one. Returns null if {@code from} belongs to
+     * another row epoch or a later version, if those edits are no longer kept, or if there are more than {@code maxEditCount}. A deleted
+     * user appears only as a removal from the known users. An ID may have stood for another tag in an earlier epoch of the dictionary.
+     */
+    public @Nullable EditCursor readEditsSince(EditPosition from, int[] tagIds, int maxEditCount) {
+        return getContent().stream.readEdits(from, content.editPosition, tagIds, maxEditCount);
+    }
+
     public IdInterval getInterval() {
         return interval;
     }
@@ -301,7 +314,7 @@ public final class RangeVersion {
         if (referenceCount.compareAndSet(1, 0)) {
             return content;
         }
-        RangeContent fork = getContent().fork();
+        RangeContent fork = getContent().forkForWriter();
         release();
         return fork;
     }

@@ -103,7 +103,8 @@ class RebuildUnderLoadTest extends AdmissionFixture {
         simulation.runFor(Duration.ofMillis(1500));
 
         assertThat(getSpilledMib()).isZero();
-        simulation.waitUntil(this::isInSync, TIMEOUT);
+        // A node with a low disk gives up its leadership if another replica is in sync.
+        simulation.waitUntil(() -> isInSyncWith("n1") || isInSyncWith("n2"), TIMEOUT);
     }
 
     private long getSpilledMib() {
@@ -161,6 +162,14 @@ class RebuildUnderLoadTest extends AdmissionFixture {
     }
 
     private boolean isInSync() {
-        return hosts.get("n1").findReplica(0).getStatus().inSyncNodeIds().contains("n3");
+        return isInSyncWith("n1");
+    }
+
+    private boolean isInSyncWith(String leaderNodeId) {
+        return hosts.get(leaderNodeId)
+                .findReplica(0)
+                .getStatus()
+                .inSyncNodeIds()
+                .contains("n3");
     }
 }

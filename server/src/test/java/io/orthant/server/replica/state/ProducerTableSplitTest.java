@@ -77,9 +77,10 @@ class ProducerTableSplitTest extends ReplicaHostFixture {
         simulation.runFor(Duration.ofSeconds(5));
         long fileNumber = hosts.get("n1").getStore().getLogFileNumber();
 
-        simulation.runFor(Duration.ofSeconds(5));
+        simulation.runFor(Duration.ofSeconds(30));
 
-        assertThat(hosts.get("n1").getStore().getLogFileNumber()).isEqualTo(fileNumber);
+        // The entries that advance the ranges' clocks may fill the current file.
+        assertThat(hosts.get("n1").getStore().getLogFileNumber()).isBetween(fileNumber, fileNumber + 1);
     }
 
     /** Records the producers with sequence 5 in range 0, and in the right halves of its later splits. */

@@ -43,6 +43,6 @@ interface ViewSource {
     /** Retains the data of {@code view} now. */
     static ViewSource ofExact(ReadView view) {
         view.data().retain();
-        return () -> CompletableFuture.completedFuture(ViewLease.of(view));
+        return () -> CompletableFuture.<@Nullable ViewLease>completedFuture(ViewLease.of(view));
     }
 }
