@@ -3,6 +3,7 @@ package io.orthant.raft;
 import io.orthant.raft.RaftMessage.Append;
 import io.orthant.raft.RaftMessage.AppendAccepted;
 import io.orthant.raft.RaftMessage.AppendRejected;
+import io.orthant.raft.RaftMessage.Quiesce;
 import java.util.List;
 
 /** Copies the leader's log, and becomes a candidate when the leader is silent. */
@@ -23,6 +24,7 @@ final class Follower implements Role {
 
     private long round;
     private boolean isResponseDue;
+    private boolean isLeaderQuiescent;
     private long reportedIndex = -1;
     private long reportedPromisedIndex = -1;
 
@@ -46,6 +48,30 @@ final class Follower implements Role {
         leaderId = 0;
     }
 
+    void handleQuiesce(int senderId, Quiesce quiesce) {
+        if (senderId == leaderId && quiesce.lastIndex() == log.getLastIndex()) {
+            isLeaderQuiescent = true;
+            silentTicks = 0;
+        }
+    }
+
+    @Override
+    public boolean isQuiescent() {
+        return isLeaderQuiescent && leaderId != 0;
+    }
+
+    @Override
+    public void resume() {
+        isLeaderQuiescent = false;
+    }
+
+    @Override
+    public void recordSilence(int memberId, int ticks) {
+        if (memberId == leaderId) {
+            silentTicks = Math.max(silentTicks, ticks);
+        }
+    }
+
     void recordRead() {
         remainingReadTicks = READ_TICKS;
     }
@@ -56,6 +82,8 @@ final class Follower implements Role {
         if (++silentTicks >= timeoutTicks) {
             leaderId = 0;
             node.campaign();
+        } else if (silentTicks == RaftNode.LATE_TICKS && leaderId != 0) {
+            node.reportSilence(leaderId);
         }
     }
 
@@ -65,6 +93,7 @@ final class Follower implements Role {
             return;
         }
         leaderId = senderId;
+        isLeaderQuiescent = false;
         silentTicks = 0;
         round = Math.max(round, append.round());
         long previousIndex = append.previousIndex();

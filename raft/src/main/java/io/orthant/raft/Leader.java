@@ -5,6 +5,7 @@ import io.orthant.raft.RaftMessage.Append;
 import io.orthant.raft.RaftMessage.AppendAccepted;
 import io.orthant.raft.RaftMessage.AppendRejected;
 import io.orthant.raft.RaftMessage.Diverged;
+import io.orthant.raft.RaftMessage.Quiesce;
 import io.orthant.raft.RaftMessage.TimeoutNow;
 import java.util.List;
 import java.util.Map;
@@ -34,6 +35,9 @@ public final class Leader implements Role {
     /** Above the longest election timeout: stepping down earlier would not get the group a new leader sooner. */
     private static final int CHECK_QUORUM_TICKS = 2 * RaftNode.ELECTION_TICKS;
 
+    /** Under a steady load, a group is not idle for this long between two entries, so it sends no extra messages. */
+    private static final int MIN_IDLE_TICKS = 2 * RaftNode.HEARTBEAT_TICKS;
+
     private final RaftNode node;
     private final RaftLog log;
     private final long firstIndexOfTerm;
@@ -53,6 +57,8 @@ public final class Leader implements Role {
     private long tickLastIndex;
 
     private boolean isDiskSlow;
+    private int idleTicks;
+    private boolean hasQuiesced;
 
     /** @param firstConfiguration that of the first entry of the term, if the election transfers votes */
     Leader(RaftNode node, @Nullable Configuration firstConfiguration) {
@@ -244,10 +250,14 @@ public final class Leader implements Role {
     public void tick() {
         elapsedTicks++;
         isDiskSlow = node.getDurability().getDurableIndex() < tickLastIndex;
+        idleTicks = tickLastIndex == log.getLastIndex() ? Math.min(idleTicks + 1, MIN_IDLE_TICKS) : 0;
         tickLastIndex = log.getLastIndex();
         boolean isHeartbeatDue = elapsedTicks % RaftNode.HEARTBEAT_TICKS == 0;
         for (Progress progress : progresses.values()) {
             progress.silentTicks = Math.min(progress.silentTicks + 1, Progress.NEVER_RESPONDED);
+            if (progress.silentTicks == RaftNode.LATE_TICKS) {
+                node.reportSilence(progress.member.replicaId());
+            }
             boolean isStalled =
                     progress.matchIndex == progress.stalledIndex && progress.matchIndex < node.getCommitIndex();
             progress.stalledTicks = isStalled ? Math.min(progress.stalledTicks + 1, SNAPSHOT_STALL_TICKS) : 0;
@@ -268,6 +278,57 @@ public final class Leader implements Role {
         if (!hasQuorumWithin(CHECK_QUORUM_TICKS)) {
             node.becomeFollower(node.getTerm());
         }
+    }
+
+    void quiesceIfIdle() {
+        if (idleTicks == MIN_IDLE_TICKS && isIdle()) {
+            hasQuiesced = true;
+            progresses
+                    .keySet()
+                    .forEach(replicaId -> node.send(replicaId, new Quiesce(node.getTerm(), log.getLastIndex())));
+        }
+    }
+
+    @Override
+    public boolean isQuiescent() {
+        return hasQuiesced && isIdle();
+    }
+
+    @Override
+    public void resume() {
+        if (hasQuiesced) {
+            hasQuiesced = false;
+            idleTicks = 0;
+            progresses.values().forEach(progress -> progress.isHeartbeatDue = true);
+        }
+    }
+
+    @Override
+    public void recordSilence(int memberId, int ticks) {
+        Progress progress = progresses.get(memberId);
+        if (progress != null) {
+            progress.silentTicks = Math.max(progress.silentTicks, ticks);
+        }
+    }
+
+    /** Returns whether all members are settled voters that have just answered, and have nothing left to learn or to report. */
+    private boolean isIdle() {
+        for (Progress progress : progresses.values()) {
+            if (progress.promisedIndex != log.getLastIndex()
+                    || progress.silentTicks > RaftNode.HEARTBEAT_TICKS
+                    || progress.isProbing
+                    || progress.isHeartbeatDue
+                    || progress.lagTicks > 0
+                    || progress.echoedRound != round
+                    || progress.absentVoterId != 0
+                    || !progress.member.isSettled()
+                    || !progress.countsTowardQuorum()) {
+                return false;
+            }
+        }
+        return acknowledgedIndex == log.getLastIndex()
+                && !isTransferring()
+                && node.isSettledIn(log.getLatestConfiguration());
     }
 
     private void updateLagTicks(int replicaId, Progress progress) {

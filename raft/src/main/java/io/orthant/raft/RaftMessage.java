@@ -75,6 +75,9 @@ public sealed interface RaftMessage {
 
     record VoteResponse(long term, long ballot, boolean isGranted, Identity identity) implements RaftMessage {}
 
+    /** The leader sends no further heartbeats until it has work, and its log ends at {@code lastIndex}, which is committed. */
+    record Quiesce(long term, long lastIndex) implements RaftMessage {}
+
     /** Tells an up-to-date follower to start an election at once. */
     record TimeoutNow(long term) implements RaftMessage {}
 

@@ -4,6 +4,7 @@ import io.orthant.raft.RaftMessage.Append;
 import io.orthant.raft.RaftMessage.AppendAccepted;
 import io.orthant.raft.RaftMessage.AppendRejected;
 import io.orthant.raft.RaftMessage.Diverged;
+import io.orthant.raft.RaftMessage.Quiesce;
 import io.orthant.raft.RaftMessage.TimeoutNow;
 import io.orthant.raft.RaftMessage.VoteKind;
 import io.orthant.raft.RaftMessage.VoteRequest;
@@ -29,9 +30,12 @@ import org.jspecify.annotations.Nullable;
  */
 public final class RaftNode {
     /** With ticks of 50 ms: a heartbeat every 100 ms, and an election after 700 to 1,200 ms of silence. */
-    static final int HEARTBEAT_TICKS = 2;
+    public static final int HEARTBEAT_TICKS = 2;
 
     static final int ELECTION_TICKS = 14;
+
+    /** A silence that leaves time to wake a quiescent counterpart before any timeout. */
+    public static final int LATE_TICKS = 8;
 
     /**
      * A commit index goes to disk with the next entry, or by itself after this pause. That lets an idle group serve reads
@@ -41,6 +45,9 @@ public final class RaftNode {
 
     public interface Outbox {
         void send(int recipientId, RaftMessage message);
+
+        /** Reports that the leader or a follower has been silent for {@link #LATE_TICKS}. It may be quiescent. */
+        default void reportSilence(int replicaId) {}
     }
 
     private final int replicaId;
@@ -191,6 +198,39 @@ public final class RaftNode {
         }
     }
 
+    /**
+     * Returns whether the owner may stop calling {@link #tick}; a leader then tells its followers. From then on, the owner must
+     * detect the failure of the counterparts, and call {@link #resume} if it does or if {@link #isQuiescent} turns false.
+     */
+    public boolean tryQuiesce() {
+        if (role instanceof Leader leader && hasNoPendingWork()) {
+            leader.quiesceIfIdle();
+        }
+        return isQuiescent();
+    }
+
+    public boolean isQuiescent() {
+        return role.isQuiescent() && hasNoPendingWork();
+    }
+
+    /** Ends the quiescence. A leader sends heartbeats with the next flush, which end that of its followers. */
+    public void resume() {
+        role.resume();
+    }
+
+    /** Reports that the node of the member {@code memberId} was silent for {@code ticks} while this replica was quiescent. */
+    public void recordSilence(int memberId, int ticks) {
+        role.recordSilence(memberId, ticks);
+    }
+
+    private boolean hasNoPendingWork() {
+        return commitIndex == log.getLastIndex()
+                && durability.getDurableIndex() == commitIndex
+                && durability.getDurableState().commitIndex() == commitIndex
+                && absentVoterId == 0
+                && !hasDiverged;
+    }
+
     /** Starts a pre-vote if this replica is a voter that does not lead. */
     public void campaign() {
         if (!(role instanceof Leader) && canCampaign && isVoter() && !hasDiverged()) {
@@ -241,6 +281,8 @@ public final class RaftNode {
             return;
         }
         if (message instanceof VoteRequest request) {
+            // The sender has missed its leader.
+            role.resume();
             handleVoteRequest(senderId, request);
             return;
         }
@@ -264,6 +306,9 @@ public final class RaftNode {
             when response.term() == term && role instanceof Leader leader -> leader.handleAccepted(senderId, response);
             case AppendRejected response
             when response.term() == term && role instanceof Leader leader -> leader.handleRejected(senderId, response);
+            case Quiesce quiesce
+            when quiesce.term() == term && role instanceof Follower follower ->
+                follower.handleQuiesce(senderId, quiesce);
             case TimeoutNow timeout
             when timeout.term() == term && canCampaign && isVoter() -> becomeCandidate(VoteKind.TRANSFER);
             default -> {}
@@ -371,6 +416,10 @@ public final class RaftNode {
 
     void send(int recipientId, RaftMessage message) {
         outbox.send(recipientId, message);
+    }
+
+    void reportSilence(int memberId) {
+        outbox.reportSilence(memberId);
     }
 
     int drawTicks(int minimum, int bound) {

@@ -6,4 +6,13 @@ sealed interface Role permits Follower, Candidate, Leader {
 
     /** Sends what has become due since the last call. */
     void flush();
+
+    /** See {@link RaftNode#tryQuiesce}. */
+    default boolean isQuiescent() {
+        return false;
+    }
+
+    default void resume() {}
+
+    default void recordSilence(int memberId, int ticks) {}
 }

@@ -245,8 +245,6 @@ public final class Node implements AutoCloseable {
                 .thenRun(() -> ThreadPriority.startBlockingTask(() -> reopen(options)));
         Importer importer = new Importer(environment, core.getWrites(), core.getTagOperations(), core.getAdmin());
         transport.listen(addresses.nodeBind());
-        // During the warm-up the node loads its replicas, answers probes, and reports to the controller, which would
-        // otherwise declare it dead.
         Executor afterWarmUp = task -> {
             var _ = warmUp.thenRun(() -> loop.execute(task));
         };

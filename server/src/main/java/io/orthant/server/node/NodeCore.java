@@ -81,16 +81,26 @@ public final class NodeCore {
 
     /** Only the event loop may call it. */
     public void start() {
-        start(Runnable::run, Duration.ZERO);
+        start(null, Duration.ZERO);
     }
 
-    /** The parameters are those of {@link ReplicaHost#start(Executor, Duration)}. */
-    void start(Executor replicaActivator, Duration catchUpTimeout) {
+    /**
+     * @param afterWarmUp runs its tasks on the loop once the warm-up has ended; null without a warm-up
+     * @param catchUpTimeout as in {@link ReplicaHost#start(Executor, Duration)}
+     */
+    void start(@Nullable Executor afterWarmUp, Duration catchUpTimeout) {
         recovery.start();
         // The replicas need the cluster ID and the addresses that placement has stored.
         placement.start();
         tokens.start(disk);
         replicas.setClusterId(placement.getView().getClusterId());
+        if (afterWarmUp != null) {
+            replicas.setWarmingUp(true);
+            afterWarmUp.execute(() -> replicas.setWarmingUp(false));
+        }
+        // A node joins only once its replicas have started, and a new one would be given replicas during its warm-up.
+        Executor replicaActivator =
+                afterWarmUp == null || placement.getView().getClusterId() != 0 ? Runnable::run : afterWarmUp;
         replicas.start(task -> placement.runAfterDuplicateCheck(() -> replicaActivator.execute(task)), catchUpTimeout);
         detector.start();
         queries.start();

@@ -15,6 +15,7 @@ import io.orthant.server.replica.group.ApplyQueue;
 import io.orthant.server.replica.group.RaftChannel;
 import io.orthant.server.replica.group.Replica;
 import io.orthant.server.replica.group.ReplicaRegistry;
+import io.orthant.server.replica.group.TickScheduler;
 import io.orthant.server.replica.limits.MemoryBudget;
 import io.orthant.server.replica.maintenance.Checkpointer;
 import io.orthant.server.replica.maintenance.Defragmenter;
@@ -85,7 +86,11 @@ public final class ReplicaHost implements ReplicaRegistry {
     /** Far above the fsync of a busy disk, and within the 2 s for which writes may stall. */
     private static final long DISK_STALL_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+    /** The number of replicas up to which every tick scans them all for maintenance work. */
+    private static final int MIN_SCANNED_REPLICAS_PER_TICK = 64;
+
     private final Environment environment;
+    private final TickScheduler tickScheduler = new TickScheduler(this);
     private final Transport transport;
     private final MemoryBudget memory;
     private final SegmentFiles segmentFiles;
@@ -114,7 +119,9 @@ public final class ReplicaHost implements ReplicaRegistry {
     private boolean isStarted;
     private boolean hasCaughtUp;
     private long tickCount;
+    private long scanCredit;
     private boolean isStopping;
+    private boolean isWarmingUp;
 
     public ReplicaHost(Environment environment, Transport transport) {
         this.environment = environment;
@@ -305,6 +312,21 @@ public final class ReplicaHost implements ReplicaRegistry {
     }
 
     @Override
+    public TickScheduler getTickScheduler() {
+        return tickScheduler;
+    }
+
+    @Override
+    public boolean isWarmingUp() {
+        return isWarmingUp;
+    }
+
+    /** The replicas vote and replicate during the warm-up, but followers evaluate no query. */
+    public void setWarmingUp(boolean isWarmingUp) {
+        this.isWarmingUp = isWarmingUp;
+    }
+
+    @Override
     public RaftChannel getChannel() {
         return Objects.requireNonNull(channel);
     }
@@ -471,6 +493,11 @@ public final class ReplicaHost implements ReplicaRegistry {
                     handleEnvelope(senderNodeId, envelope);
                 }
             }
+
+            @Override
+            public void onWakeUp(String senderNodeId) {
+                tickScheduler.activateWatchers(senderNodeId, 0);
+            }
         };
         channel = new RaftChannel(environment, transport, getStore(), listener);
         witnessNotifier.awaitEchoes(this::startReplicas);
@@ -494,7 +521,7 @@ public final class ReplicaHost implements ReplicaRegistry {
 
     @Override
     public boolean hasCaughtUp() {
-        return hasCaughtUp;
+        return hasCaughtUp && !isWarmingUp;
     }
 
     private void pollCatchUp(List<Long> laggingRangeIds, long deadlineNanos) {
@@ -537,22 +564,34 @@ public final class ReplicaHost implements ReplicaRegistry {
     private void tickReplicas() {
         boolean isDiskStalled = getStore().getStallNanos() > DISK_STALL_NANOS;
         if (!isFrozen()) {
-            for (Replica replica : replicas.values()) {
-                replica.tick(isDiskStalled || isStopping || replica.isPreSplit());
-            }
+            tickScheduler.tickReplicas(isDiskStalled || isStopping);
         }
-        snapshotSender.tick(replicas.values());
-        checkpointer.startCheckpoints();
+        snapshotSender.tick(tickScheduler.getActiveReplicas());
+        if (takeScanCredit()) {
+            checkpointer.startCheckpoints();
+        }
         memory.getLimitExchange().tick(environment, transport, replicas.values());
         evictor.startSweepIfDue(replicas.values());
         defragmenter.startRoundIfDue(replicas.values());
         if (tickCount++ % ReplicaTicks.TICKS_PER_SECOND == 0) {
+            tickScheduler.setClusterSize(clusterNodeIds.get().size());
             witnessNotifier.reportPosition();
             voterReporter.checkReplicas(replicas.values(), isDiskStalled);
             silentVoterHandler.queryLinks();
             memory.checkFreeDiskSpace(environment);
             Objects.requireNonNull(metrics).update(replicas.values(), getStore(), memory);
         }
+    }
+
+    /** Scans all replicas in every tick while all are active, and about once a second while all are quiescent. */
+    private boolean takeScanCredit() {
+        scanCredit += tickScheduler.getActiveReplicas().size()
+                + Math.max(MIN_SCANNED_REPLICAS_PER_TICK, replicas.size() / ReplicaTicks.TICKS_PER_SECOND);
+        if (scanCredit < replicas.size() && memory.getUsedBytes() <= memory.getCheckpointThreshold()) {
+            return false;
+        }
+        scanCredit = 0;
+        return true;
     }
 
     private void flushReplicas() {
@@ -605,6 +644,9 @@ public final class ReplicaHost implements ReplicaRegistry {
     }
 
     private void handleDisconnect(String nodeId) {
+        if (isStarted) {
+            tickScheduler.wakeUpPair(nodeId);
+        }
         for (Replica replica : getReplicas()) {
             if (nodeId.equals(replica.getLeaderNodeId())) {
                 replica.getRaft().suspectLeader();

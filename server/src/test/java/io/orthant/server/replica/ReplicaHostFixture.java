@@ -95,7 +95,7 @@ public abstract class ReplicaHostFixture {
             List<Envelope> envelopes = frame.envelopes().stream()
                     .filter(envelope -> !isDropped.test(receiverNodeId, envelope))
                     .toList();
-            return new RaftFrame(frame.witnessReport(), envelopes);
+            return frame.withEnvelopes(envelopes);
         });
     }
 

@@ -178,13 +178,11 @@ class AbandonedHistoryScenarioTest {
             var members = cluster.getNode("n1").findReplica(0).getDescriptor().configuration();
             Diverged forged = new Diverged(
                     cluster.findLeader(0).findReplica(0).getStatus().term(), true);
-            report = new RaftFrame(
-                    report.witnessReport(),
-                    List.of(new Envelope(
-                            0,
-                            members.findMember("n2").replicaId(),
-                            members.findMember("n1").replicaId(),
-                            forged)));
+            report = report.withEnvelopes(List.of(new Envelope(
+                    0,
+                    members.findMember("n2").replicaId(),
+                    members.findMember("n1").replicaId(),
+                    forged)));
         }
         sendFromOldCluster(oldSender, report);
         operator.runForSeconds(10);

@@ -269,11 +269,9 @@ final class FaultInjector {
             }
             case PARTIAL_APPENDS -> {
                 network.setRewriter((_, _, message) -> message instanceof RaftFrame frame
-                        ? new RaftFrame(
-                                frame.witnessReport(),
-                                frame.envelopes().stream()
-                                        .map(this::truncateAppend)
-                                        .toList())
+                        ? frame.withEnvelopes(frame.envelopes().stream()
+                                .map(this::truncateAppend)
+                                .toList())
                         : message);
                 yield () -> network.setRewriter(null);
             }

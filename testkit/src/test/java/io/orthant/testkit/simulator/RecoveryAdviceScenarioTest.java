@@ -37,7 +37,7 @@ class RecoveryAdviceScenarioTest {
                 .getNetwork()
                 .setRewriter((_, receiverNodeId, message) ->
                         receiverNodeId.equals("n4") && message instanceof RaftFrame frame
-                                ? new RaftFrame(frame.witnessReport(), List.of())
+                                ? frame.withEnvelopes(List.of())
                                 : message);
         simulation.runFor(Duration.ofSeconds(1));
         cluster.getNodes().forEach(node -> node.getMachine().cutPower());

@@ -107,13 +107,10 @@ final class Scenario {
         simulation
                 .getNetwork()
                 .setRewriter((senderNodeId, receiverNodeId, message) -> message instanceof RaftFrame frame
-                        ? new RaftFrame(
-                                frame.witnessReport(),
-                                frame.envelopes().stream()
-                                        .map(envelope ->
-                                                rewriter.rewriteEnvelope(senderNodeId, receiverNodeId, envelope))
-                                        .filter(Objects::nonNull)
-                                        .toList())
+                        ? frame.withEnvelopes(frame.envelopes().stream()
+                                .map(envelope -> rewriter.rewriteEnvelope(senderNodeId, receiverNodeId, envelope))
+                                .filter(Objects::nonNull)
+                                .toList())
                         : message);
     }
 

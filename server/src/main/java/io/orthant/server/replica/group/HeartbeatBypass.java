@@ -55,6 +55,10 @@ public final class HeartbeatBypass {
         return copies;
     }
 
+    boolean hasBacklog(long nowNanos) {
+        return backlogEndNanos - nowNanos >= MIN_BACKLOG_NANOS;
+    }
+
     private void addCopy(Envelope envelope) {
         RaftMessage copy = switch (envelope.message()) {
             // It follows index 0, so that the follower does not reject it for the entries that it overtakes.

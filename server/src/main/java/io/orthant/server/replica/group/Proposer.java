@@ -189,12 +189,16 @@ final class Proposer implements WriteAdmission.Proposals {
     }
 
     void proposeClockAdvanceIfDue() {
-        if (loop.getNanoTime() - clockNanos >= CLOCK_PERIOD_NANOS
+        if (isClockAdvanceDue()
                 && !term.getDescriptor().interval().isEmpty()
                 && !leader.isTransferring()
                 && leader.hasLiveQuorum()) {
             propose(null, new Command.AdvanceClock(takeElapsedMillis()), (_, _) -> {});
         }
+    }
+
+    boolean isClockAdvanceDue() {
+        return loop.getNanoTime() - clockNanos >= CLOCK_PERIOD_NANOS;
     }
 
     void proposeSplit(long atId, boolean isMoving, Consumer<Outcome> callback) {

@@ -2,6 +2,7 @@ package io.orthant.server.replica.group;
 
 import io.orthant.raft.Entry;
 import io.orthant.raft.RaftMessage;
+import io.orthant.raft.RaftNode;
 import io.orthant.server.replica.protocol.ReplicaMessages.Envelope;
 import io.orthant.server.replica.protocol.ReplicaMessages.RaftFrame;
 import io.orthant.server.replica.protocol.ReplicaMessages.WitnessReport;
@@ -42,6 +43,9 @@ public final class RaftChannel {
         void onRollback(boolean sparesSettledReplicas);
 
         void onEnvelope(String senderNodeId, Envelope envelope);
+
+        /** The sender has called {@link #requestWakeUp}, or has restarted. */
+        void onWakeUp(String senderNodeId);
     }
 
     private final class Peer {
@@ -54,6 +58,15 @@ public final class RaftChannel {
         /** The peer's latest known process has begun an orderly stop. */
         boolean hasAnnouncedStop;
 
+        int wakeUpNumber = firstWakeUpNumber;
+        int receivedWakeUpNumber;
+
+        /** See {@link #tickPeer}. */
+        long lastTick;
+
+        int silentTicks;
+        int unsentTicks;
+        boolean isPending;
         List<Envelope> envelopes = new ArrayList<>();
         long queuedBytes;
 
@@ -71,9 +84,13 @@ public final class RaftChannel {
     private final Pacer pacer;
     private final long startNanos;
 
+    /** Random, so that a restart of this node is a request for a wake-up. */
+    private final int firstWakeUpNumber;
+
     public RaftChannel(Environment environment, Transport transport, NodeStore store, Listener listener) {
         loop = environment.loop();
         startNanos = loop.getNanoTime();
+        firstWakeUpNumber = environment.random().nextInt();
         pacer = new Pacer(environment.loop(), Pacing.forRaftFrames(environment.workers()), this::sendPendingFrames);
         this.transport = transport;
         this.store = store;
@@ -114,11 +131,42 @@ public final class RaftChannel {
         peer.hasRecentFrame = false;
     }
 
-    void send(String nodeId, Envelope envelope) {
+    /** Makes the peer activate its quiescent replicas that watch this node. Every later frame repeats the request. */
+    void requestWakeUp(String nodeId) {
         Peer peer = peers.computeIfAbsent(nodeId, Peer::new);
-        if (peer.envelopes.isEmpty()) {
+        peer.wakeUpNumber++;
+        queueFrame(peer);
+    }
+
+    /**
+     * Queues a frame as a heartbeat if one is due, and returns the number of consecutive calls since the peer's last frame. Unlike a
+     * time, that number does not grow during a pause of this node.
+     */
+    int tickPeer(String nodeId, long tick) {
+        Peer peer = peers.computeIfAbsent(nodeId, Peer::new);
+        peer.silentTicks = peer.lastTick == tick - 1 ? peer.silentTicks + 1 : 1;
+        peer.lastTick = tick;
+        if (++peer.unsentTicks >= RaftNode.HEARTBEAT_TICKS) {
+            queueFrame(peer);
+        }
+        return peer.silentTicks;
+    }
+
+    /** Returns whether large entries may delay the next frame to the peer. */
+    boolean hasBacklog(String nodeId) {
+        return peers.computeIfAbsent(nodeId, Peer::new).bypass.hasBacklog(loop.getNanoTime());
+    }
+
+    private void queueFrame(Peer peer) {
+        if (!peer.isPending) {
+            peer.isPending = true;
             pendingPeers.add(peer);
         }
+    }
+
+    void send(String nodeId, Envelope envelope) {
+        Peer peer = peers.computeIfAbsent(nodeId, Peer::new);
+        queueFrame(peer);
         peer.envelopes.add(envelope);
         if (envelope.message() instanceof RaftMessage.Append append) {
             for (Entry entry : append.entries()) {
@@ -155,6 +203,11 @@ public final class RaftChannel {
         if (report.requestsReply() || peer.receivedNanos - peer.sentNanos > REPLY_PERIOD_NANOS) {
             sendFrame(peer);
         }
+        peer.silentTicks = 0;
+        if (frame.wakeUpNumber() != peer.receivedWakeUpNumber) {
+            peer.receivedWakeUpNumber = frame.wakeUpNumber();
+            listener.onWakeUp(senderNodeId);
+        }
         for (Envelope envelope : frame.envelopes()) {
             listener.onEnvelope(senderNodeId, envelope);
         }
@@ -163,7 +216,7 @@ public final class RaftChannel {
     private int sendPendingFrames() {
         int frameCount = 0;
         for (Peer peer : pendingPeers) {
-            if (!peer.envelopes.isEmpty()) {
+            if (peer.isPending) {
                 sendFrame(peer);
                 frameCount++;
             }
@@ -175,15 +228,17 @@ public final class RaftChannel {
     private void sendFrame(Peer peer) {
         WitnessReport report = store.getWitnesses()
                 .createReport(peer.nodeId, store.getDiskIdentity().findDurablePosition());
-        RaftFrame frame = new RaftFrame(report, peer.envelopes);
+        RaftFrame frame = new RaftFrame(report, peer.wakeUpNumber, peer.envelopes);
         List<Envelope> copies = peer.bypass.recordFrame(peer.envelopes, peer.queuedBytes, loop.getNanoTime());
         peer.envelopes = new ArrayList<>();
         peer.queuedBytes = 0;
+        peer.isPending = false;
+        peer.unsentTicks = 0;
         peer.hasRecentFrame = true;
         peer.sentNanos = loop.getNanoTime();
         transport.send(peer.nodeId, Transport.Lane.REPLICATION, frame);
         if (!copies.isEmpty()) {
-            transport.send(peer.nodeId, Transport.Lane.INTERACTIVE, new RaftFrame(report, copies));
+            transport.send(peer.nodeId, Transport.Lane.INTERACTIVE, frame.withEnvelopes(copies));
         }
     }
 }

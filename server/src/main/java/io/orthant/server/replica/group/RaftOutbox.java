@@ -10,6 +10,7 @@ import io.orthant.server.replica.range.RangeDescriptor;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -19,6 +20,7 @@ final class RaftOutbox implements RaftNode.Outbox {
     private final RaftLog log;
     private final Supplier<RangeDescriptor> appliedDescriptor;
     private final BiConsumer<String, Envelope> channel;
+    private final Consumer<String> silenceListener;
 
     /** Senders that the applied configuration lacks. */
     private final Map<Integer, String> senderNodeIds = new HashMap<>();
@@ -27,11 +29,13 @@ final class RaftOutbox implements RaftNode.Outbox {
             int senderId,
             RaftLog log,
             Supplier<RangeDescriptor> appliedDescriptor,
-            BiConsumer<String, Envelope> channel) {
+            BiConsumer<String, Envelope> channel,
+            Consumer<String> silenceListener) {
         this.senderId = senderId;
         this.log = log;
         this.appliedDescriptor = appliedDescriptor;
         this.channel = channel;
+        this.silenceListener = silenceListener;
     }
 
     void recordSender(int replicaId, String nodeId) {
@@ -60,6 +64,14 @@ final class RaftOutbox implements RaftNode.Outbox {
         String nodeId = findNodeId(recipientId);
         if (nodeId != null) {
             channel.accept(nodeId, new Envelope(appliedDescriptor.get().getRangeId(), senderId, recipientId, message));
+        }
+    }
+
+    @Override
+    public void reportSilence(int replicaId) {
+        String nodeId = findNodeId(replicaId);
+        if (nodeId != null) {
+            silenceListener.accept(nodeId);
         }
     }
 

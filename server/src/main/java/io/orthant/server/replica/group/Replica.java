@@ -41,6 +41,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Connects one Raft replica to its state machine, the shared log and the network. */
@@ -59,6 +60,11 @@ public final class Replica implements LocalReplica {
         NodeStore getStore();
 
         RaftChannel getChannel();
+
+        TickScheduler getTickScheduler();
+
+        /** Returns whether this process is still compiling its code, so that another replica evaluates faster. */
+        boolean isWarmingUp();
 
         ApplyQueue getApplyQueue();
 
@@ -101,6 +107,7 @@ public final class Replica implements LocalReplica {
     private int stalledTicks;
     private boolean isFlushScheduled;
     private boolean isClosed;
+    private boolean isQuiescent;
 
     /** Bounds only shrink, and no snapshot creates a replica inside those of a replica that attests. */
     private boolean mayHaveStaleBounds = true;
@@ -142,10 +149,12 @@ public final class Replica implements LocalReplica {
                 replicaId,
                 log,
                 this::getDescriptor,
-                (nodeId, envelope) -> host.getChannel().send(nodeId, envelope));
+                (nodeId, envelope) -> host.getChannel().send(nodeId, envelope),
+                host.getTickScheduler()::wakeUpPair);
         raft = new RaftNode(
                 replicaId, host.getStore().getIdentity().incarnationId(), log, hardState, environment.random(), outbox);
         persistence = new ReplicaPersistence(host.getStore(), rangeId, raft, state, this::scheduleFlush);
+        host.getTickScheduler().addReplica(this);
     }
 
     @Override
@@ -293,7 +302,8 @@ public final class Replica implements LocalReplica {
     @Override
     public void awaitView(long minimumIndex, Consumer<@Nullable ReadView> callback) {
         raft.recordRead();
-        if (!isLeader() && raft.getCommitIndex() - getAppliedIndex() > MAX_AWAITED_ENTRY_COUNT) {
+        if (!isLeader()
+                && (host.isWarmingUp() || raft.getCommitIndex() - getAppliedIndex() > MAX_AWAITED_ENTRY_COUNT)) {
             callback.accept(null);
             return;
         }
@@ -412,7 +422,57 @@ public final class Replica implements LocalReplica {
         scheduleFlush();
     }
 
-    public void tick(boolean avoidsLeadership) {
+    /** Returns null if this replica needs further ticks, and otherwise the nodes that {@link TickScheduler} must watch for it. */
+    @Nullable
+    List<String> tryQuiesce(boolean avoidsLeadership) {
+        if (raft.getCommitIndex() != raft.getLog().getLastIndex()
+                || !hasNoPendingWork()
+                || (avoidsLeadership && isLeader())) {
+            return null;
+        }
+        if (isLeader() ? listPeerNodeIds().anyMatch(host.getChannel()::hasBacklog) : !raft.isQuiescent()) {
+            return null;
+        }
+        isQuiescent = raft.tryQuiesce();
+        if (!isQuiescent) {
+            return null;
+        }
+        return (isLeader() ? listPeerNodeIds() : Stream.ofNullable(getLeaderNodeId())).toList();
+    }
+
+    void resume() {
+        isQuiescent = false;
+        raft.resume();
+        scheduleFlush();
+    }
+
+    void recordSilence(String nodeId, int ticks) {
+        Member member = getLatestConfiguration().findMember(nodeId);
+        if (member != null) {
+            raft.recordSilence(member.replicaId(), ticks);
+        }
+    }
+
+    boolean isClockAdvanceDue() {
+        return leadership != null && leadership.proposer().isClockAdvanceDue();
+    }
+
+    /** The controller confirms its leadership continuously, so the system range always has work. */
+    private boolean hasNoPendingWork() {
+        return getAppliedIndex() == raft.getCommitIndex()
+                && stalledTicks == 0
+                && rangeId != RangeDescriptor.SYSTEM_RANGE_ID
+                && !isClockAdvanceDue()
+                && (leadership == null || !leadership.memberChange().isActive());
+    }
+
+    private Stream<String> listPeerNodeIds() {
+        return getLatestConfiguration().members().stream()
+                .filter(member -> member.replicaId() != raft.getReplicaId())
+                .map(Member::nodeId);
+    }
+
+    void tick(boolean avoidsLeadership) {
         boolean isStalled = raft.getCommitIndex() == tickCommitIndex
                 && tickCommitIndex < raft.getLog().getLastIndex();
         stalledTicks = isStalled ? Math.min(stalledTicks + 1, ReplicaTicks.TICKS_PER_SECOND) : 0;
@@ -445,6 +505,9 @@ public final class Replica implements LocalReplica {
             if (current != null) {
                 current.proposer().appendSharedEntry();
             }
+            if (isQuiescent && !(raft.isQuiescent() && hasNoPendingWork())) {
+                host.getTickScheduler().activateReplica(this);
+            }
             raft.flush();
             persistence.writeChanges();
         }
@@ -476,6 +539,8 @@ public final class Replica implements LocalReplica {
 
     public void close() {
         isClosed = true;
+        host.getTickScheduler().removeReplica(this);
+        listPeerNodeIds().forEach(host.getTickScheduler()::wakeUpPair);
         applier.close();
         updateLeadership();
         viewWaiters.releaseWaiters();

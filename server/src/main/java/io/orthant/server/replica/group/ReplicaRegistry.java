@@ -15,6 +15,9 @@ public interface ReplicaRegistry extends LocalReplicas, Replica.Host {
     @Nullable
     Replica findReplica(long rangeId);
 
+    @Override
+    boolean isWarmingUp();
+
     /** See {@code ReplicaRecovery#setFrozen}. */
     boolean isFrozen();
 

@@ -31,8 +31,16 @@ public final class ReplicaMessages {
             RemovalQuery.class,
             ConversionReport.class);
 
-    /** The Raft messages of all ranges from one node to another. */
-    public record RaftFrame(WitnessReport witnessReport, List<Envelope> envelopes) {}
+    /**
+     * The Raft messages of all ranges from one node to another. It is also the heartbeat of their quiescent replicas.
+     *
+     * @param wakeUpNumber changes when the recipient must activate those replicas; see {@code TickScheduler}
+     */
+    public record RaftFrame(WitnessReport witnessReport, int wakeUpNumber, List<Envelope> envelopes) {
+        public RaftFrame withEnvelopes(List<Envelope> newEnvelopes) {
+            return new RaftFrame(witnessReport, wakeUpNumber, newEnvelopes);
+        }
+    }
 
     /**
      * See {@code WitnessTracker}.

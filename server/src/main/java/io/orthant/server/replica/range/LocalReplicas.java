@@ -19,8 +19,11 @@ public interface LocalReplicas {
     /** Returns whether the stored replicas are open and the check for a rolled-back disk has ended. */
     boolean isStarted();
 
-    /** Returns whether, since the start, each replica has had a leader and nothing left to apply, or that wait has timed out. */
+    /** Returns whether, since the start, each replica has had a leader and nothing left to apply, or that wait has timed out, and the warm-up has ended. */
     boolean hasCaughtUp();
+
+    /** Returns whether this process is still compiling its code. */
+    boolean isWarmingUp();
 
     /** Creates the system range and the first data range, with this node as their only voter. */
     void foundCluster(Runnable onDurable);
