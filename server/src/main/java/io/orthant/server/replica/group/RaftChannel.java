@@ -53,7 +53,7 @@ public final class RaftChannel {
         final HeartbeatBypass bypass = new HeartbeatBypass(loop.getNanoTime());
         boolean hasRecentFrame;
         long receivedNanos = startNanos;
-        long sentNanos = startNanos;
+        long sentNanos = startNanos - REPLY_PERIOD_NANOS;
 
         /** The peer's latest known process has begun an orderly stop. */
         boolean hasAnnouncedStop;
