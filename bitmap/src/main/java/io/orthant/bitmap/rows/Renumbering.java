@@ -3,6 +3,7 @@ package io.orthant.bitmap.rows;
 import io.orthant.bitmap.IdInterval;
 import io.orthant.bitmap.ids.IdSet;
 import io.orthant.bitmap.ids.IdSets;
+import io.orthant.bitmap.kernel.Bitsets;
 import io.orthant.bitmap.kernel.Memory;
 import io.orthant.bitmap.memory.NativeHeap;
 import java.util.Arrays;
@@ -101,6 +102,22 @@ public final class Renumbering implements AutoCloseable {
             }
             return newRows;
         });
+    }
+
+    /** Returns the new number of an old row, or -1 if it was not kept. */
+    public int mapRow(int oldRow) {
+        int oldTile = oldRow >>> TileMap.TILE_BITS;
+        if (tableOffsets[oldTile] < 0) {
+            return -1;
+        }
+        long table = tables.getAddress() + tableOffsets[oldTile];
+        int newTile = findMovedTile(oldTile);
+        if (newTile < 0) {
+            return RowTable.findNewRow(table, (char) oldRow);
+        }
+        return fullTiles.get(oldTile) || Bitsets.getBit(table, (char) oldRow) != 0
+                ? TileMap.toRow(newTile, oldRow)
+                : -1;
     }
 
     @Override

@@ -1,18 +1,22 @@
 package io.orthant.bitmap.segment;
 
+import io.orthant.bitmap.memory.NativeHeap;
 import io.orthant.bitmap.rows.Renumbering;
 import io.orthant.bitmap.rows.RowDictionary;
 import io.orthant.bitmap.rows.RowSet;
 import io.orthant.bitmap.storage.Checkpoint;
 import io.orthant.bitmap.storage.EditSequence;
 import io.orthant.bitmap.storage.TagKey;
+import io.orthant.bitmap.values.ValueBlock;
+import io.orthant.bitmap.values.ValueEditor;
+import io.orthant.bitmap.values.ValueSequence;
 import java.io.IOException;
 import java.nio.channels.WritableByteChannel;
 import java.util.ArrayDeque;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Queue;
-import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /** Writes a store's checkpoint as one segment file. A method that fails leaves a file that cannot be opened. */
 public final class CheckpointWriter {
@@ -46,24 +50,41 @@ public final class CheckpointWriter {
             writer.finishFile(dictionary, files.get(retainedCount - 1).getDictionaryPosition(), purgeState);
         } else if (checkpoint.isRenumbering()) {
             try (Renumbering renumbering = dictionary.renumber(checkpoint.readUsedRows())) {
-                writeBase(writer, renumbering.getDictionary(), renumbering::mapRows);
+                writeBase(writer, renumbering);
             }
         } else {
-            writeBase(writer, dictionary, UnaryOperator.identity());
+            writeBase(writer, null);
         }
     }
 
-    private void writeBase(SegmentWriter writer, RowDictionary newDictionary, UnaryOperator<RowSet> mapRows)
-            throws IOException {
+    private void writeBase(SegmentWriter writer, @Nullable Renumbering renumbering) throws IOException {
         for (Iterator<TagKey> keys = checkpoint.streamKeys().iterator(); keys.hasNext(); ) {
             TagKey key = keys.next();
-            RowSet rows = mapRows.apply(checkpoint.readRows(key)).cacheSinglePart();
+            RowSet oldRows = checkpoint.readRows(key);
+            RowSet rows = (renumbering == null ? oldRows : renumbering.mapRows(oldRows)).cacheSinglePart();
             // Only after a renumbering does the store take its tags from the file.
             if (!checkpoint.isRenumbering() || checkpoint.getVersion().ownsTag(key) || rows.countRows(0) > 0) {
-                writer.writeRecord(key, TagRecord.ofRows(rows, checkpoint.getAddSeconds(key)));
+                writeTag(writer, key, rows, renumbering);
             }
         }
-        writer.finishFile(newDictionary, 0, purgeState);
+        writer.finishFile(renumbering == null ? dictionary : renumbering.getDictionary(), 0, purgeState);
+    }
+
+    private void writeTag(SegmentWriter writer, TagKey key, RowSet rows, @Nullable Renumbering renumbering)
+            throws IOException {
+        ValueSequence values = checkpoint.readValues(key);
+        int addSeconds = checkpoint.getAddSeconds(key);
+        if (values == null || renumbering == null) {
+            writer.writeRecord(key, TagRecord.ofRows(rows, values, addSeconds));
+            return;
+        }
+        NativeHeap heap = checkpoint.getHeap();
+        long block = ValueEditor.mapRows(heap, values, renumbering::mapRow);
+        try {
+            writer.writeRecord(key, TagRecord.ofRows(rows, ValueSequence.of(new ValueBlock().open(block)), addSeconds));
+        } finally {
+            heap.release(block);
+        }
     }
 
     private void writeChanges(SegmentWriter writer, List<SegmentFile> mergedFiles) throws IOException {
@@ -91,7 +112,7 @@ public final class CheckpointWriter {
         EditSequence edits = checkpoint.readEdits(key);
         int addSeconds = checkpoint.getAddSeconds(key);
         return edits == null
-                ? TagRecord.ofRows(checkpoint.readRows(key), addSeconds)
-                : TagRecord.ofEdits(edits, addSeconds);
+                ? TagRecord.ofRows(checkpoint.readRows(key), checkpoint.readValues(key), addSeconds)
+                : TagRecord.ofEdits(edits, checkpoint.readEditedValues(key, edits), addSeconds);
     }
 }

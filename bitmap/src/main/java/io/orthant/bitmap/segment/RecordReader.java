@@ -23,6 +23,7 @@ final class RecordReader {
     private byte[] name;
     private int nameLength;
     private int addSeconds;
+    private boolean hasValues;
 
     /** @param firstName supplies the prefix that the first record shares with its predecessor */
     RecordReader(VerifiedInput input, byte[] firstName, boolean hasRuns) {
@@ -56,7 +57,8 @@ final class RecordReader {
     TagRecord readRecord() throws CorruptSegmentException {
         TagRecord.Kind kind = readHeader();
         RowSet rows = kind == TagRecord.Kind.REPLACED ? readRows() : RowSet.EMPTY;
-        return new TagRecord(kind, new StoredTag(rows, readEdits()), addSeconds);
+        return new TagRecord(
+                kind, new StoredTag(rows, readEdits(), hasValues ? ValueSection.readValues(input) : null), addSeconds);
     }
 
     void skipRecord() throws CorruptSegmentException {
@@ -66,13 +68,17 @@ final class RecordReader {
             }
         }
         input.skipByteString();
+        if (hasValues) {
+            ValueSection.skipValues(input);
+        }
     }
 
-    /** Returns the record's kind, and sets {@link #addSeconds}. */
+    /** Returns the record's kind, and sets {@link #addSeconds} and {@link #hasValues}. */
     private TagRecord.Kind readHeader() throws CorruptSegmentException {
         int header = input.readUnsignedByte();
         addSeconds = (header & TagRecord.ADD_SECONDS_FLAG) == 0 ? 0 : (int) input.readVarint();
-        return TagRecord.Kind.fromOrdinal(header & ~TagRecord.ADD_SECONDS_FLAG);
+        hasValues = (header & TagRecord.VALUES_FLAG) != 0;
+        return TagRecord.Kind.fromOrdinal(header & ~(TagRecord.ADD_SECONDS_FLAG | TagRecord.VALUES_FLAG));
     }
 
     /** Verifies all parts. The result reads those of a large tag again, and throws {@link UncheckedIOException} on damage. */

@@ -12,6 +12,7 @@ import io.orthant.bitmap.storage.StoredTag;
 import io.orthant.bitmap.storage.TagKey;
 import io.orthant.bitmap.storage.TagSource;
 import io.orthant.bitmap.storage.UnreadableTagException;
+import io.orthant.bitmap.values.ValueSequence;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
@@ -50,7 +51,7 @@ public final class SegmentSource implements TagSource {
                 if (heap.hasRoom() || key.isAlwaysResident()) {
                     loader.addTag(key, tagRecord.content(), tagRecord.addSeconds());
                 } else {
-                    loader.addColdTag(key, tagRecord.addSeconds());
+                    loader.addColdTag(key, tagRecord.content().values() != null, tagRecord.addSeconds());
                 }
             });
         } catch (IOException | RuntimeException e) {
@@ -62,7 +63,7 @@ public final class SegmentSource implements TagSource {
 
     @Override
     public StoredTag readTag(TagKey key) {
-        TagRecord merged = TagRecord.ofEdits(EditSequence.EMPTY, 0);
+        TagRecord merged = TagRecord.ofEdits(EditSequence.EMPTY, null, 0);
         try {
             for (int index = files.size() - 1; index >= 0 && merged.kind() == TagRecord.Kind.EDITED; index--) {
                 TagRecord earlier = files.get(index).findRecord(key);
@@ -72,9 +73,16 @@ public final class SegmentSource implements TagSource {
             throw reportDamage(key, e);
         }
         RowSet rows = readReporting(key, merged.content()::computeMembers);
+        ValueSequence values = merged.content().values();
         return new StoredTag(
                 new RowSet(rows.getPartCount(), index -> readReporting(key, () -> rows.readPart(index))),
-                EditSequence.EMPTY);
+                EditSequence.EMPTY,
+                values == null
+                        ? null
+                        : () -> {
+                            ValueSequence.Reader reader = readReporting(key, values::openReader);
+                            return visitor -> readReporting(key, () -> reader.readSlice(visitor));
+                        });
     }
 
     @Override

@@ -4,6 +4,7 @@ import io.orthant.bitmap.ids.IdSet;
 import io.orthant.bitmap.rows.RowDictionary;
 import io.orthant.bitmap.storage.EditSequence;
 import io.orthant.bitmap.storage.TagKey;
+import io.orthant.bitmap.values.ValueSequence;
 import java.io.DataOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -49,7 +50,10 @@ final class SegmentWriter {
         previousName = name;
         output.writeVarint(prefixLength);
         output.writeByteString(Arrays.copyOfRange(name, prefixLength, name.length));
-        output.write(tagRecord.kind().ordinal() | (tagRecord.addSeconds() == 0 ? 0 : TagRecord.ADD_SECONDS_FLAG));
+        ValueSequence values = tagRecord.content().values();
+        output.write(tagRecord.kind().ordinal()
+                | (values == null ? 0 : TagRecord.VALUES_FLAG)
+                | (tagRecord.addSeconds() == 0 ? 0 : TagRecord.ADD_SECONDS_FLAG));
         if (tagRecord.addSeconds() != 0) {
             output.writeVarint(tagRecord.addSeconds());
         }
@@ -60,6 +64,9 @@ final class SegmentWriter {
             }
         }
         writeEdits(tagRecord.content().edits());
+        if (values != null) {
+            ValueSection.writeValues(output, values);
+        }
     }
 
     /** Ends the file with the changes of {@code dictionary} since {@code savedPosition}, and the summary. */

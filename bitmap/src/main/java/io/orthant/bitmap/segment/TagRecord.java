@@ -3,6 +3,8 @@ package io.orthant.bitmap.segment;
 import io.orthant.bitmap.rows.RowSet;
 import io.orthant.bitmap.storage.EditSequence;
 import io.orthant.bitmap.storage.StoredTag;
+import io.orthant.bitmap.values.ValueSequence;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What one file, or several consecutive ones, say about a tag.
@@ -29,14 +31,18 @@ record TagRecord(Kind kind, StoredTag content, int addSeconds) {
     /** Set in the byte of the kind if {@code addSeconds} follows; otherwise that is 0. */
     static final int ADD_SECONDS_FLAG = 0x80;
 
-    static final TagRecord DROPPED = new TagRecord(Kind.DROPPED, new StoredTag(RowSet.EMPTY, EditSequence.EMPTY), 0);
+    /** Set in the byte of the kind if the record ends with a {@link ValueSection}. */
+    static final int VALUES_FLAG = 0x40;
 
-    static TagRecord ofRows(RowSet rows, int addSeconds) {
-        return new TagRecord(Kind.REPLACED, new StoredTag(rows, EditSequence.EMPTY), addSeconds);
+    static final TagRecord DROPPED =
+            new TagRecord(Kind.DROPPED, new StoredTag(RowSet.EMPTY, EditSequence.EMPTY, null), 0);
+
+    static TagRecord ofRows(RowSet rows, @Nullable ValueSequence values, int addSeconds) {
+        return new TagRecord(Kind.REPLACED, new StoredTag(rows, EditSequence.EMPTY, values), addSeconds);
     }
 
-    static TagRecord ofEdits(EditSequence edits, int addSeconds) {
-        return new TagRecord(Kind.EDITED, new StoredTag(RowSet.EMPTY, edits), addSeconds);
+    static TagRecord ofEdits(EditSequence edits, @Nullable ValueSequence values, int addSeconds) {
+        return new TagRecord(Kind.EDITED, new StoredTag(RowSet.EMPTY, edits, values), addSeconds);
     }
 
     /** Returns the effect of this record followed by {@code later}. No other code interprets the order of files. */
@@ -45,7 +51,14 @@ record TagRecord(Kind kind, StoredTag content, int addSeconds) {
             return later;
         }
         EditSequence edits = content.edits().concat(later.content.edits());
+        ValueSequence values = content.values();
+        ValueSequence laterValues = later.content.values();
+        if (laterValues != null) {
+            values = values == null ? laterValues : values.overwriteWith(laterValues);
+        }
         return new TagRecord(
-                kind == Kind.EDITED ? kind : Kind.REPLACED, new StoredTag(content.rows(), edits), later.addSeconds);
+                kind == Kind.EDITED ? kind : Kind.REPLACED,
+                new StoredTag(content.rows(), edits, values),
+                later.addSeconds);
     }
 }

@@ -99,6 +99,9 @@ final class BlockCodec {
     }
 
     static IdSet readTiles(long handle, int fromTile, int toTile) {
+        if (ValueTags.isValueBlock(handle)) {
+            return ValueTags.readTiles(handle, fromTile, toTile);
+        }
         IdSet.Builder rows = IdSet.Builder.borrow();
         switch (Blocks.getEncoding(handle)) {
             case BITSET -> {

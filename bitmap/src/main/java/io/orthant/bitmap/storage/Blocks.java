@@ -1,9 +1,11 @@
 package io.orthant.bitmap.storage;
 
+import io.orthant.bitmap.Decimals;
 import io.orthant.bitmap.IdInterval;
 import io.orthant.bitmap.kernel.Memory;
 import io.orthant.bitmap.memory.Native;
 import io.orthant.bitmap.memory.NativeHeap;
+import io.orthant.bitmap.values.ValueBlock;
 
 /**
  * The layout of a tag's block, which {@code TagView} documents. A <em>handle</em> packs the block's tile count (16 bits), its
@@ -27,6 +29,9 @@ final class Blocks {
     static final int ROWS = 5;
     static final int RUNS = 6;
     static final int GAPPED_LIST = 7;
+
+    /** A {@link ValueBlock}; see {@link ValueTags}. */
+    static final int VALUES = 8;
 
     static final int TILE_BITS = IdInterval.CHUNK_BITS;
     static final int TILE_ROWS = 1 << TILE_BITS;
@@ -108,14 +113,19 @@ final class Blocks {
         return (address + CACHE_LINE_BYTES - 1) & -CACHE_LINE_BYTES;
     }
 
-    /** Returns the number of elements: tiles of a bitset, values, rows or runs. */
+    /** Returns the number of elements: tiles of a bitset, runs, or members. */
     static int getCount(long handle) {
+        if (getEncoding(handle) == VALUES) {
+            return ValueBlock.getMemberCount(toAddress(handle));
+        }
         return getBlock(handle) == 0 ? 0 : NativeHeap.getLength(getBlock(handle));
     }
 
-    /** Returns the bytes of the block without gaps and spare capacity. */
+    /** Returns the bytes of the block without gaps and spare capacity, except for {@link #VALUES}. */
     static long getByteCount(long handle) {
-        return computeBytes(getEncoding(handle), getTileCount(handle), getCount(handle));
+        return getEncoding(handle) == VALUES
+                ? ValueBlock.getByteCount(toAddress(handle))
+                : computeBytes(getEncoding(handle), getTileCount(handle), getCount(handle));
     }
 
     static long computeBytes(int encoding, int tileCount, int count) {
@@ -177,6 +187,9 @@ final class Blocks {
     }
 
     static boolean containsRow(long handle, int row) {
+        if (getEncoding(handle) == VALUES) {
+            return ValueTags.openBlock(handle).findValue(row) != Decimals.NO_VALUE;
+        }
         if (getEncoding(handle) != BITSET) {
             return findRow(handle, row) >= 0;
         }

@@ -2,7 +2,9 @@ package io.orthant.bitmap.storage;
 
 import io.orthant.bitmap.ids.IdSet;
 import io.orthant.bitmap.ids.IdSets;
+import io.orthant.bitmap.memory.NativeHeap;
 import io.orthant.bitmap.rows.RowSet;
+import io.orthant.bitmap.values.ValueSequence;
 import java.util.List;
 import java.util.Objects;
 import java.util.Queue;
@@ -27,6 +29,10 @@ public final class Checkpoint {
 
     public RangeVersion getVersion() {
         return version;
+    }
+
+    public NativeHeap getHeap() {
+        return version.getContent().heap;
     }
 
     public boolean isRenumbering() {
@@ -72,5 +78,18 @@ public final class Checkpoint {
     /** Returns a tag's rows, including hidden ones. A cold tag stays cold. */
     public RowSet readRows(TagKey key) {
         return version.readRows(key);
+    }
+
+    /** Like {@link #readRows}, with their values. Returns null for a tag without values. */
+    public @Nullable ValueSequence readValues(TagKey key) {
+        return ValueTags.readValues(version.getContent(), version.findId(key));
+    }
+
+    /** Returns the values of the members that {@code edits} of {@link #readEdits} name, or null for a tag without values. */
+    public @Nullable ValueSequence readEditedValues(TagKey key, EditSequence edits) {
+        long handle = version.getContent().directory.getHandle(version.findId(key));
+        return ValueTags.isValueBlock(handle)
+                ? ValueSequence.of(edits.applyTo(RowSet.EMPTY), () -> ValueTags.openBlock(handle)::findValue)
+                : null;
     }
 }

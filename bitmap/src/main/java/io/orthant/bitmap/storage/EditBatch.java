@@ -6,9 +6,6 @@ import java.util.List;
 
 /** The changes that one {@link PageWriter} made. Those of one tag are in the order in which they applied. Immutable. */
 public final class EditBatch {
-    /** The old or new value of a row that is no member. */
-    public static final long NO_VALUE = Long.MIN_VALUE;
-
     private static final int KIND_BITS = 4;
     private static final EditKind[] KINDS = EditKind.values();
 
@@ -20,23 +17,19 @@ public final class EditBatch {
     /** The names of the dropped tags, whose IDs may have been reused. */
     final List<byte[]> droppedNames;
 
-    /** The tag ID, the kind and the row. A {@link EditKind#VALUE} has its index in {@link #valueEdits} in place of the row. */
+    /** The tag ID, the kind and the row. */
     private final long[] records;
-
-    /** The row, the old value and the new value of each {@link EditKind#VALUE}. */
-    private final long[] valueEdits;
 
     private final long byteCount;
 
-    private EditBatch(long[] records, long[] valueEdits, List<byte[]> droppedNames) {
+    private EditBatch(long[] records, List<byte[]> droppedNames) {
         this.records = records;
-        this.valueEdits = valueEdits;
         this.droppedNames = droppedNames;
         long nameBytes = 0;
         for (byte[] name : droppedNames) {
             nameBytes += NAME_OVERHEAD_BYTES + name.length;
         }
-        byteCount = OVERHEAD_BYTES + (long) (records.length + valueEdits.length) * Long.BYTES + nameBytes;
+        byteCount = OVERHEAD_BYTES + (long) records.length * Long.BYTES + nameBytes;
     }
 
     public int getEditCount() {
@@ -52,15 +45,7 @@ public final class EditBatch {
     }
 
     public int getRow(int index) {
-        return (int) (getKind(index) == EditKind.VALUE ? valueEdits[(int) records[index]] : records[index]);
-    }
-
-    public long getOldValue(int index) {
-        return valueEdits[(int) records[index] + 1];
-    }
-
-    public long getNewValue(int index) {
-        return valueEdits[(int) records[index] + 2];
+        return (int) records[index];
     }
 
     /** Returns the Java heap of this batch. */
@@ -74,9 +59,7 @@ public final class EditBatch {
 
         private final List<byte[]> droppedNames = new ArrayList<>();
         private long[] records = NO_ELEMENTS;
-        private long[] valueEdits = NO_ELEMENTS;
         private int recordCount;
-        private int valueEditLength;
 
         int getEditCount() {
             return recordCount;
@@ -95,16 +78,6 @@ public final class EditBatch {
             records[recordCount++] = (long) (tagId << KIND_BITS | kind.ordinal()) << Integer.SIZE | row;
         }
 
-        void appendValue(int tagId, int row, long oldValue, long newValue) {
-            if (valueEditLength == valueEdits.length) {
-                valueEdits = Arrays.copyOf(valueEdits, 2 * valueEditLength + 24);
-            }
-            appendEdit(EditKind.VALUE, tagId, valueEditLength);
-            valueEdits[valueEditLength++] = row;
-            valueEdits[valueEditLength++] = oldValue;
-            valueEdits[valueEditLength++] = newValue;
-        }
-
         void appendDrop(int tagId, byte[] name) {
             appendEdit(EditKind.DROPPED, tagId, 0);
             droppedNames.add(name);
@@ -114,12 +87,9 @@ public final class EditBatch {
         EditBatch takeBatch() {
             EditBatch batch = new EditBatch(
                     recordCount == records.length ? records : Arrays.copyOf(records, recordCount),
-                    valueEditLength == valueEdits.length ? valueEdits : Arrays.copyOf(valueEdits, valueEditLength),
                     List.copyOf(droppedNames));
             records = NO_ELEMENTS;
-            valueEdits = NO_ELEMENTS;
             recordCount = 0;
-            valueEditLength = 0;
             droppedNames.clear();
             return batch;
         }

@@ -10,7 +10,7 @@ public enum EditKind {
     UNCHECKED_ADD,
     /** The row is no member of a cold tag now, and may have been none before. */
     UNCHECKED_REMOVE,
-    /** The value of the row has changed. */
+    /** The row was a member already, and has another value now. */
     VALUE,
     /** Only the tag's time or existence flag has changed. It has no row. */
     TOUCHED,

@@ -3,6 +3,7 @@ package io.orthant.bitmap.storage;
 import io.orthant.bitmap.kernel.Memory;
 import io.orthant.bitmap.memory.NativeHeap;
 import io.orthant.bitmap.names.TagDictionary;
+import io.orthant.bitmap.values.ValueBlock;
 
 /** Loads the memory that a group of edits will touch. That is a chain of cache misses for each edit, and those of one stage overlap. */
 final class EditPrefetcher {
@@ -10,6 +11,8 @@ final class EditPrefetcher {
 
     private final long[] slots = new long[GROUP_SIZE];
     private final long[] addresses = new long[2 * GROUP_SIZE];
+    private final ValueBlock valueBlock = new ValueBlock();
+    private boolean hasValueBlocks;
 
     @SuppressWarnings("unused") // Keeps the JIT from removing the loads.
     private int sink;
@@ -18,6 +21,7 @@ final class EditPrefetcher {
     int loadEdits(TagDirectory directory, SortedEdits edits, int fromIndex, int toIndex) {
         int count = Math.min(GROUP_SIZE, toIndex - fromIndex);
         int addressCount = 0;
+        hasValueBlocks = false;
         for (int index = 0; index < count; index++) {
             int tagId = edits.tagIds()[fromIndex + index];
             slots[index] = directory.findSlot(tagId);
@@ -43,7 +47,21 @@ final class EditPrefetcher {
             }
         }
         loadAddresses(addressCount);
+        if (hasValueBlocks) {
+            loadValues(edits.rows(), fromIndex, count);
+        }
         return fromIndex + count;
+    }
+
+    private void loadValues(int[] rows, int fromIndex, int count) {
+        int addressCount = 0;
+        for (int index = 0; index < count; index++) {
+            if (slots[index] != 0 && ValueTags.isValueBlock(Memory.getLong(slots[index]))) {
+                valueBlock.open(Blocks.getBlock(Memory.getLong(slots[index])));
+                addresses[addressCount++] = valueBlock.locateRowValue(rows[fromIndex + index]);
+            }
+        }
+        loadAddresses(addressCount);
     }
 
     /** Requests the inline rows, or the block's header and what locates {@code row} in it. */
@@ -69,6 +87,13 @@ final class EditPrefetcher {
 
     /** Requests where a list would have {@code row} if its values were evenly spread, and the end of that tile. */
     private int requestValues(long handle, int row, int addressCount) {
+        if (ValueTags.isValueBlock(handle)) {
+            hasValueBlocks = true;
+            valueBlock.open(Blocks.getBlock(handle));
+            addresses[addressCount] = valueBlock.locateStart(row);
+            addresses[addressCount + 1] = valueBlock.locateMember(row);
+            return addressCount + 2;
+        }
         int tile = row >>> Blocks.TILE_BITS;
         if (!Blocks.isList(handle) || tile >= Blocks.getTileCount(handle)) {
             return addressCount;

@@ -2,6 +2,7 @@ package io.orthant.bitmap.storage;
 
 import io.orthant.bitmap.names.TagDictionary;
 import java.util.BitSet;
+import java.util.Objects;
 import java.util.function.IntPredicate;
 
 /** Evicts the tags of one range that no query has read since the previous sweep (the CLOCK algorithm). */
@@ -54,7 +55,9 @@ final class EvictionClock {
                     tagId >= 0 && evictedBytes < targetBytes;
                     tagId = editedIds.nextSetBit(tagId + 1)) {
                 int[] edits = unsaved.findEdits(tagId);
-                evictedBytes += edits == null ? 0 : evictTag(content, tagId, edits);
+                boolean isReproducible =
+                        edits != null && (edits.length == 0 || !ValueTags.isValueBlock(directory.getHandle(tagId)));
+                evictedBytes += isReproducible ? evictTag(content, tagId, Objects.requireNonNull(edits)) : 0;
             }
         }
         return evictedBytes;
@@ -69,6 +72,7 @@ final class EvictionClock {
         long slot = Pages.locateSlot(content.directory.provideEntry(tagId), tagId);
         long handle = Slots.getHandle(slot);
         long byteCount = content.heap.getCapacity(Blocks.getBlock(handle));
+        Slots.setColdValues(slot, ValueTags.isValueBlock(handle));
         Slots.setHandle(slot, coldHandle);
         Blocks.release(content.heap, handle);
         return byteCount;

@@ -2,6 +2,7 @@ package io.orthant.bitmap.storage;
 
 import static io.orthant.bitmap.names.TagDictionary.PAGE_BITS;
 
+import io.orthant.bitmap.Decimals;
 import io.orthant.bitmap.ids.IdSet;
 import io.orthant.bitmap.ids.UpdateBatch;
 import io.orthant.bitmap.kernel.Memory;
@@ -9,6 +10,11 @@ import io.orthant.bitmap.memory.Native;
 import io.orthant.bitmap.memory.NativeHeap;
 import io.orthant.bitmap.names.TagDictionary;
 import io.orthant.bitmap.rows.RowSet;
+import io.orthant.bitmap.values.ValueEditor;
+import io.orthant.bitmap.values.ValueSequence;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
 import java.util.function.Supplier;
 
 /**
@@ -37,10 +43,14 @@ final class PageWriter {
     /** Whether a tag of {@link #edits} must be saved whole. */
     boolean hasRewrites;
 
+    /** The increments of ordinary tags that were not applied. */
+    final List<OverflowedPair> overflows = new ArrayList<>();
+
     private final RangeContent content;
     private final TagDirectory directory;
     private final NativeHeap heap;
     private final TagEditor editor;
+    private final ValueEditor valueEditor;
     private final EditPrefetcher prefetcher = new EditPrefetcher();
 
     // The open tag, the entry of its writable page, and its slot.
@@ -53,6 +63,7 @@ final class PageWriter {
         directory = content.directory;
         heap = content.heap;
         editor = new TagEditor(heap);
+        valueEditor = new ValueEditor(heap);
     }
 
     /** Applies the edits {@code [fromIndex, toIndex)}. */
@@ -85,13 +96,20 @@ final class PageWriter {
         }
         int oldEditCount = edits.getEditCount();
         openTag(editedId);
-        if (rowCount > MAX_COLD_EDIT_COUNT) {
+        if (rowCount > MAX_COLD_EDIT_COUNT || (rowCount > 0 && ValueTags.hasValues(slot))) {
             loadTag();
         }
         long handle = Slots.getHandle(slot);
         // Counts that follow the edits would start over after each replacement of the known users.
         int maxSingleCount = tagId == TagDictionary.KNOWN_USERS ? MAX_COLD_EDIT_COUNT : MAX_SINGLE_EDIT_COUNT;
-        if (rowCount > maxSingleCount
+        if (ValueTags.isValueBlock(handle)) {
+            boolean recordsRows = openValues(rowCount);
+            for (IdSet.Cursor tile = rows.get(); tile.next(); ) {
+                tile.forEachId(
+                        row -> editValue(isAdd ? SortedEdits.ADD : SortedEdits.REMOVE, (int) row, 0, recordsRows));
+            }
+            finishValues();
+        } else if (rowCount > maxSingleCount
                 && !Blocks.isCold(handle)
                 && rowCount * MAX_REWRITE_BYTES_PER_EDIT >= Blocks.getByteCount(handle)) {
             mergeRows(rows.get(), rowCount, tileCount, isAdd);
@@ -112,17 +130,22 @@ final class PageWriter {
         finishReplacement();
     }
 
-    /** Replaces a tag with the members of another one, and shares their block. */
+    /** Replaces a tag with the members and values of another one, and shares their block. */
     void copyTag(int sourceId, int targetId) {
         long handle = directory.getHandle(sourceId);
-        if (Blocks.getBlock(handle) == 0) {
-            replaceTag(targetId, content.readRows(sourceId));
-        } else {
+        if (Blocks.getBlock(handle) != 0) {
             Blocks.retain(heap, handle);
-            openTag(targetId);
-            setBlock(handle);
-            finishReplacement();
+        } else {
+            ValueSequence values = ValueTags.readValues(content, sourceId);
+            if (values == null) {
+                replaceTag(targetId, content.readRows(sourceId));
+                return;
+            }
+            handle = ValueTags.encode(heap, values, _ -> {});
         }
+        openTag(targetId);
+        setBlock(handle);
+        finishReplacement();
     }
 
     void dropTag(int droppedId) {
@@ -172,17 +195,88 @@ final class PageWriter {
         }
         int oldEditCount = edits.getEditCount();
         openTag(sorted.tagIds()[fromIndex]);
-        for (int index = fromIndex; index < toIndex; index++) {
-            switch (kinds[index]) {
-                case SortedEdits.ADD, SortedEdits.REMOVE ->
-                    editRow(sorted.rows()[index], kinds[index] == SortedEdits.ADD);
-                case SortedEdits.STAMP -> {}
-                default ->
-                    throw new IllegalArgumentException("edit " + index + " has the unknown kind " + kinds[index]);
+        int index = fromIndex;
+        for (boolean hasValues = ValueTags.hasValues(slot); index < toIndex; index++) {
+            if (kinds[index] == SortedEdits.STAMP) {
+                continue;
             }
+            if (hasValues || (kinds[index] >= SortedEdits.PUT && !givesValueOne(sorted, index))) {
+                break;
+            }
+            editRow(sorted.rows()[index], kinds[index] != SortedEdits.REMOVE);
+        }
+        if (index < toIndex) {
+            applyValueEdits(sorted, index, toIndex);
         }
         if (hasAdd) {
             setAddSeconds(oldEditCount);
+        }
+    }
+
+    /** Returns whether a put or an increment of the open tag, which has no values, is just an add. */
+    private boolean givesValueOne(SortedEdits sorted, int index) {
+        if (Objects.requireNonNull(sorted.values())[index] != Decimals.ONE) {
+            return false;
+        }
+        if (sorted.kinds()[index] == SortedEdits.PUT) {
+            return true;
+        }
+        loadTag();
+        return !Slots.containsRow(slot, sorted.rows()[index]);
+    }
+
+    private void applyValueEdits(SortedEdits sorted, int fromIndex, int toIndex) {
+        loadTag();
+        if (!ValueTags.isValueBlock(Slots.getHandle(slot))) {
+            setBlock(ValueTags.encode(heap, ValueSequence.EMPTY.selectRows(Slots.readRows(slot)), _ -> {}));
+        }
+        long[] values = sorted.values();
+        boolean recordsRows = openValues(toIndex - fromIndex);
+        for (int index = fromIndex; index < toIndex; index++) {
+            if (sorted.kinds()[index] != SortedEdits.STAMP) {
+                editValue(sorted.kinds()[index], sorted.rows()[index], values == null ? 0 : values[index], recordsRows);
+            }
+        }
+        finishValues();
+    }
+
+    /** Passes the open tag's block to the value editor. Returns whether the rows of {@code editCount} edits are to be recorded. */
+    private boolean openValues(long editCount) {
+        long handle = Slots.getHandle(slot);
+        valueEditor.openBlock(Blocks.getBlock(handle));
+        if (editCount > MAX_COLD_EDIT_COUNT && editCount * MAX_REWRITE_BYTES_PER_EDIT >= Blocks.getByteCount(handle)) {
+            recordRewrite(EditKind.REPLACED);
+            return false;
+        }
+        return true;
+    }
+
+    private void finishValues() {
+        Slots.setHandle(slot, ValueTags.createHandle(valueEditor.finishBlock()));
+    }
+
+    private void editValue(byte kind, int row, long millionths, boolean recordsRow) {
+        long oldValue = switch (kind) {
+            case SortedEdits.ADD -> valueEditor.addRow(row);
+            case SortedEdits.REMOVE -> valueEditor.removeRow(row);
+            case SortedEdits.PUT -> valueEditor.putValue(row, millionths);
+            case SortedEdits.INCREMENT -> valueEditor.incrementValue(row, millionths);
+            default -> throw new IllegalArgumentException("the edit of row " + row + " has the unknown kind " + kind);
+        };
+        EditKind change = null;
+        if ((oldValue == Decimals.NO_VALUE) != (kind == SortedEdits.REMOVE)) {
+            change = kind == SortedEdits.REMOVE ? EditKind.REMOVE : EditKind.ADD;
+            addedPairCount += kind == SortedEdits.REMOVE ? -1 : 1;
+        } else if (kind == SortedEdits.INCREMENT && !Decimals.isValid(oldValue + millionths)) {
+            TagKey key = TagKey.of(content.names, tagId);
+            if (!key.isInternal()) {
+                overflows.add(new OverflowedPair(key, row, millionths));
+            }
+        } else if (kind == SortedEdits.INCREMENT || (kind == SortedEdits.PUT && oldValue != millionths)) {
+            change = EditKind.VALUE;
+        }
+        if (change != null && recordsRow) {
+            edits.appendEdit(change, tagId, row);
         }
     }
 
@@ -208,7 +302,12 @@ final class PageWriter {
 
     private void loadTag() {
         if (Blocks.isCold(Slots.getHandle(slot))) {
-            setRows(content.readRows(tagId));
+            ValueSequence values = ValueTags.readValues(content, tagId);
+            if (values == null) {
+                setRows(content.readRows(tagId));
+            } else {
+                setBlock(ValueTags.encode(heap, values, _ -> {}));
+            }
         }
     }
 

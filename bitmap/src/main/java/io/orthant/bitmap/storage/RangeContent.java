@@ -12,7 +12,9 @@ import io.orthant.bitmap.names.TagDictionary;
 import io.orthant.bitmap.names.TagSelection;
 import io.orthant.bitmap.rows.RowDictionary;
 import io.orthant.bitmap.rows.RowSet;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Objects;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
@@ -25,6 +27,10 @@ final class RangeContent {
     final TagDirectory directory;
     final RowDictionary dictionary;
     final ColdEditLog coldLog;
+
+    /** Only the store's thread uses it, and a fork starts without any; see {@link UserValues#takeOverflows}. */
+    final List<OverflowedPair> overflows = new ArrayList<>(0);
+
     IdInterval interval;
 
     /** Volatile, since a checkpoint freezes it while readers fork. */
@@ -170,6 +176,10 @@ final class RangeContent {
     }
 
     private void takeEdits(PageWriter changer) {
+        if (!changer.overflows.isEmpty()) {
+            overflows.addAll(changer.overflows);
+            changer.overflows.clear();
+        }
         if (changer.edits.getEditCount() > 0) {
             unsavedPairCount += changer.addedPairCount;
             rewriteNumber = changer.hasRewrites ? log.getCheckpointNumber() : rewriteNumber;

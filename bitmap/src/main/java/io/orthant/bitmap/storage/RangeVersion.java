@@ -286,7 +286,7 @@ public final class RangeVersion {
             TagKey key = TagKey.of(content.names, tagId);
             RowSet rows = rowFilter.apply(content.readRows(tagId));
             if ((!key.isAlwaysResident() && ownsTag(key)) || rows.countRows(0) > 0) {
-                long digest = 0;
+                long digest = ValueTags.digestValues(content, tagId, rows, pause);
                 for (IdSet part : rows) {
                     digest += content.dictionary.digestRows(part);
                     pause.run();

@@ -16,6 +16,7 @@ final class Slots {
 
     private static final int ADD_SECONDS = 8;
     private static final int IS_ACCESSED = 12;
+    private static final int HAS_COLD_VALUES = 13;
     private static final int CHECKPOINT_NUMBER = 14;
 
     private static final int DISTANCE_SHIFT = 8;
@@ -57,6 +58,15 @@ final class Slots {
         if (isAccessed(slot) != isAccessed) {
             Native.putByte(slot + IS_ACCESSED, isAccessed ? 1 : 0);
         }
+    }
+
+    /** Returns whether a cold tag has values. It is undefined for a resident one. */
+    static boolean hasColdValues(long slot) {
+        return Memory.getByte(slot + HAS_COLD_VALUES) != 0;
+    }
+
+    static void setColdValues(long slot, boolean hasValues) {
+        Native.putByte(slot + HAS_COLD_VALUES, hasValues ? 1 : 0);
     }
 
     /** Returns the low 16 bits of the number of the checkpoint that saves the tag's last change. */

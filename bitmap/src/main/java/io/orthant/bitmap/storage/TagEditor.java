@@ -104,6 +104,9 @@ final class TagEditor {
 
     /** Replaces the block with a copy, so that its region can be freed. */
     long moveBlock(long handle) {
+        if (ValueTags.isValueBlock(handle)) {
+            return ValueTags.moveBlock(heap, handle);
+        }
         return Blocks.getEncoding(handle) == GAPPED_LIST
                 ? GappedLists.rewriteList(heap, handle, -1)
                 : copyBlock(handle, Blocks.getTileCount(handle), Blocks.getCount(handle));

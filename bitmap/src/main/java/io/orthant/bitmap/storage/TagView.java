@@ -1,9 +1,12 @@
 package io.orthant.bitmap.storage;
 
+import io.orthant.bitmap.Decimals;
 import io.orthant.bitmap.memory.MemoryAccount;
 import io.orthant.bitmap.memory.NativeHeap;
 import io.orthant.bitmap.names.TagDictionary;
 import io.orthant.bitmap.rows.RowSet;
+import io.orthant.bitmap.values.ValueBlock;
+import io.orthant.bitmap.values.ValueSequence;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,6 +39,9 @@ public final class TagView implements AutoCloseable {
     private long address;
     private int encoding = EMPTY;
     private boolean wasCold;
+
+    /** Open if the handle has values. It is created for the first such tag. */
+    private @Nullable ValueBlock valueBlock;
 
     /** Not null if this view holds the only reference to its block. */
     private @Nullable NativeHeap owningHeap;
@@ -72,6 +78,9 @@ public final class TagView implements AutoCloseable {
         if (encoding == Blocks.INLINE) {
             encoding = handle == EMPTY ? EMPTY : ROWS;
             address = Slots.getInlineAddress(slot, handle);
+        } else if (encoding == Blocks.VALUES) {
+            openValues();
+            Slots.setAccessed(slot, true);
         } else {
             encoding = encoding == Blocks.GAPPED_LIST ? LIST : encoding;
             address = Blocks.getAddress(handle);
@@ -86,6 +95,9 @@ public final class TagView implements AutoCloseable {
         handle = owner.handle;
         address = owner.address;
         encoding = owner.encoding;
+        if (ValueTags.isValueBlock(handle)) {
+            openValues();
+        }
         wasCold = false;
     }
 
@@ -116,6 +128,23 @@ public final class TagView implements AutoCloseable {
         return wasCold;
     }
 
+    /** Returns null if all values are 1. */
+    public @Nullable ValueBlock findValues() {
+        return ValueTags.isValueBlock(handle) ? valueBlock : null;
+    }
+
+    /** Returns the millionths of {@code row}, or {@link Decimals#NO_VALUE}. */
+    public long findValue(int row) {
+        ValueBlock values = findValues();
+        if (values != null) {
+            return values.findValue(row);
+        }
+        boolean isMember = Blocks.getEncoding(handle) == Blocks.INLINE
+                ? Blocks.searchRows(address, getCount(), 1, row) >= 0
+                : Blocks.containsRow(handle, row);
+        return isMember ? Decimals.ONE : Decimals.NO_VALUE;
+    }
+
     public int getEncoding() {
         return encoding;
     }
@@ -126,17 +155,21 @@ public final class TagView implements AutoCloseable {
 
     /** Returns the address of the ends of a {@link #LIST}. */
     public long getEndsAddress() {
-        return Blocks.getEndsAddress(handle);
+        ValueBlock values = findValues();
+        return values == null ? Blocks.getEndsAddress(handle) : values.getEndsAddress();
     }
 
     /** Returns whether each tile of a {@link #LIST} starts at the end of the previous one. Otherwise they have gaps and any order. */
     public boolean isPacked() {
-        return Blocks.getEncoding(handle) != Blocks.GAPPED_LIST;
+        return Blocks.getEncoding(handle) != Blocks.GAPPED_LIST && !ValueTags.isValueBlock(handle);
     }
 
     /** Returns the address of the first value of a {@link #LIST}. */
     public long getValuesAddress() {
-        return address + Blocks.computeBytes(isPacked() ? LIST : Blocks.GAPPED_LIST, getTileCount(), 0);
+        ValueBlock values = findValues();
+        return values != null
+                ? values.getMembersAddress()
+                : address + Blocks.computeBytes(isPacked() ? LIST : Blocks.GAPPED_LIST, getTileCount(), 0);
     }
 
     public long getByteCount() {
@@ -150,7 +183,7 @@ public final class TagView implements AutoCloseable {
 
     /** Returns the number of values, rows or runs, which may be 0. */
     public int getCount() {
-        return Blocks.getCount(handle) + Slots.getInlineCount(handle);
+        return encoding == BITSET ? getTileCount() : Blocks.getCount(handle) + Slots.getInlineCount(handle);
     }
 
     /** No tag has a tail. */
@@ -171,10 +204,26 @@ public final class TagView implements AutoCloseable {
         return LOAD_BYTES_PER_TILE * Math.min(RowSet.PART_TILES, tileCount);
     }
 
+    private void openValues() {
+        valueBlock = (valueBlock == null ? new ValueBlock() : valueBlock).open(Blocks.getBlock(handle));
+        address = valueBlock.getMembersAddress();
+        encoding = switch (valueBlock.getLayout()) {
+            case ROWS -> valueBlock.getMemberCount() == 0 ? EMPTY : ROWS;
+            case BITSET -> BITSET;
+            case LIST -> {
+                address = valueBlock.getStartsAddress();
+                yield LIST;
+            }
+        };
+    }
+
     private long loadTag(RangeContent content, int tagId, long coldHandle, MemoryAccount account) {
         long decodingBytes = computeDecodingBytes(content.dictionary.getRowCount() / Blocks.TILE_ROWS);
         account.reserveBytes(decodingBytes);
-        long loaded = BlockCodec.encode(content.heap, content.readRows(tagId), account::reserveBytes);
+        ValueSequence values = ValueTags.readValues(content, tagId);
+        long loaded = values == null
+                ? BlockCodec.encode(content.heap, content.readRows(tagId), account::reserveBytes)
+                : ValueTags.encode(content.heap, values, account::reserveBytes);
         account.releaseBytes(decodingBytes);
         if (content.heap.hasRoom() && Slots.tryInstallHandle(content.directory.findSlot(tagId), coldHandle, loaded)) {
             account.releaseBytes(Blocks.getByteCount(loaded));

@@ -37,7 +37,7 @@ final class UnsavedEdits {
         return changedIds.get(tagId);
     }
 
-    /** Returns a tag's edits as in {@link EditSequence}, or null if they do not describe all of its changes. */
+    /** Returns a tag's edits as in {@link EditSequence}, or null if they do not name all changed rows. A changed value is an add. */
     int @Nullable [] findEdits(int tagId) {
         if (!isChanged(tagId)) {
             return new int[0];
@@ -58,8 +58,8 @@ final class UnsavedEdits {
                 }
                 changedIds.set(tagId);
                 switch (batch.getKind(index)) {
-                    case ADD, REMOVE, UNCHECKED_ADD, UNCHECKED_REMOVE -> endIndexes[tagId]++;
-                    case VALUE, CREATED, REPLACED, DROPPED -> rewrittenIds.set(tagId);
+                    case ADD, REMOVE, UNCHECKED_ADD, UNCHECKED_REMOVE, VALUE -> endIndexes[tagId]++;
+                    case CREATED, REPLACED, DROPPED -> rewrittenIds.set(tagId);
                     case TOUCHED -> {}
                 }
             }
@@ -71,7 +71,7 @@ final class UnsavedEdits {
             int tagId = batch.getTagId(index);
             if (changedIds.get(tagId) && !rewrittenIds.get(tagId)) {
                 switch (batch.getKind(index)) {
-                    case ADD, UNCHECKED_ADD -> edits[endIndexes[tagId]++] = batch.getRow(index);
+                    case ADD, UNCHECKED_ADD, VALUE -> edits[endIndexes[tagId]++] = batch.getRow(index);
                     case REMOVE, UNCHECKED_REMOVE -> edits[endIndexes[tagId]++] = ~batch.getRow(index);
                     default -> {}
                 }

@@ -7,6 +7,7 @@ import io.orthant.bitmap.kernel.Memory;
 import io.orthant.bitmap.kernel.ValueArrays;
 import io.orthant.bitmap.memory.Native;
 import io.orthant.bitmap.memory.NativeHeap;
+import java.util.function.LongConsumer;
 
 /**
  * A reusable window on the one native block that holds the members and the values of a tag.
@@ -82,6 +83,19 @@ public final class ValueBlock {
     private long values;
     private long members;
 
+    /** Returns the bytes that the block at {@code block} was allocated with. */
+    public static long getByteCount(long block) {
+        return (long) NativeHeap.getLength(block) * Long.BYTES;
+    }
+
+    public static int getMemberCount(long block) {
+        return Memory.getInt(block + MEMBER_COUNT);
+    }
+
+    public static int getTileCount(long block) {
+        return Memory.getInt(block + TILE_COUNT);
+    }
+
     public ValueBlock open(long block) {
         address = block;
         layout = LAYOUTS[Memory.getByte(block)];
@@ -97,14 +111,25 @@ public final class ValueBlock {
     }
 
     /** Opens a new block without members, whose groups are undefined. */
-    ValueBlock allocate(NativeHeap heap, Layout newLayout, int tileCapacity, int slotCapacity, ValueFormat format) {
+    ValueBlock allocate(
+            NativeHeap heap,
+            Layout newLayout,
+            int tileCapacity,
+            int slotCapacity,
+            ValueFormat format,
+            LongConsumer reserveBytes) {
         long bitsetBytes = newLayout == Layout.BITSET ? (long) tileCapacity * Bitsets.BYTES : 0;
         int newWidth = format.getWidth();
-        long block = heap.allocate(HEADER_BYTES
-                + 3L * newLayout.countGroups(tileCapacity) * Integer.BYTES
-                + (long) slotCapacity * (newWidth + newLayout.keyBytes)
-                + (bitsetBytes > 0 ? bitsetBytes + Bitsets.ALIGNMENT : 0)
-                + Math.max(0, ValueArrays.OVERRUN_COUNT * newWidth - ValueArrays.HEAP_OVERRUN_BYTES));
+        long wordCount = Math.ceilDiv(
+                HEADER_BYTES
+                        + 3L * newLayout.countGroups(tileCapacity) * Integer.BYTES
+                        + (long) slotCapacity * (newWidth + newLayout.keyBytes)
+                        + (bitsetBytes > 0 ? bitsetBytes + Bitsets.ALIGNMENT : 0)
+                        + Math.max(0, ValueArrays.OVERRUN_COUNT * newWidth - ValueArrays.HEAP_OVERRUN_BYTES),
+                Long.BYTES);
+        reserveBytes.accept(wordCount * Long.BYTES);
+        long block = heap.allocate(wordCount * Long.BYTES);
+        NativeHeap.setLength(block, Math.toIntExact(wordCount));
         Native.fill(block, HEADER_BYTES, 0);
         Native.putByte(block, newLayout.ordinal());
         Native.putByte(block + 1, newWidth);
@@ -131,12 +156,12 @@ public final class ValueBlock {
     }
 
     public int getMemberCount() {
-        return Memory.getInt(address + MEMBER_COUNT);
+        return getMemberCount(address);
     }
 
     /** Later tiles have no member. */
     public int getTileCount() {
-        return Memory.getInt(address + TILE_COUNT);
+        return getTileCount(address);
     }
 
     /** Returns the address of the bitset, or of the row in slot 0. */
@@ -156,6 +181,28 @@ public final class ValueBlock {
     public long findValue(int row) {
         int slot = row >>> IdInterval.CHUNK_BITS < getTileCount() ? findSlot(row) : -1;
         return slot < 0 ? Decimals.NO_VALUE : getUnits(slot) * Decimals.getUnit(scale);
+    }
+
+    /** Returns the address of what {@link #findValue} reads first, for a prefetch. */
+    public long locateStart(int row) {
+        return getStartsAddress() + (coversRow(row) ? (long) (row >>> layout.groupShift) * Integer.BYTES : 0);
+    }
+
+    /** Returns the address of the bit of {@code row}, or of about its slot in a list, for a prefetch. */
+    public long locateMember(int row) {
+        if (!coversRow(row)) {
+            return address;
+        }
+        return layout == Layout.BITSET ? members + row / Byte.SIZE : locateKey(estimateSlot(row));
+    }
+
+    /** Returns about the address of the value of {@code row}, for a prefetch that follows the other two. */
+    public long locateRowValue(int row) {
+        if (!coversRow(row)) {
+            return address;
+        }
+        int slot = layout == Layout.BITSET ? findSlot(row) : estimateSlot(row);
+        return locateValue(Math.max(slot, ~slot));
     }
 
     /** Visits the members in the tiles {@code [fromTile, toTile)}. */
@@ -326,6 +373,14 @@ public final class ValueBlock {
 
     void setUsedSlotCount(int slotCount) {
         Native.putInt(address + USED_SLOT_COUNT, slotCount);
+    }
+
+    /** Returns the slot that {@code row} would have in a list whose rows were evenly spread. */
+    private int estimateSlot(int row) {
+        int group = row >>> layout.groupShift;
+        long rowCount = layout == Layout.LIST ? Bitsets.BITS : Math.max(row + 1L, (long) getTileCount() * Bitsets.BITS);
+        long offset = row - ((long) group << layout.groupShift);
+        return getStart(group) + (int) ((getEnd(group) - getStart(group)) * offset / rowCount);
     }
 
     private long locateKey(int slot) {

@@ -5,6 +5,7 @@ import io.orthant.bitmap.kernel.Bitsets;
 import io.orthant.bitmap.memory.Native;
 import io.orthant.bitmap.memory.NativeHeap;
 import io.orthant.bitmap.values.ValueBlock.Layout;
+import java.util.function.LongConsumer;
 
 /** Fills a new {@link ValueBlock} with members in ascending order. */
 public final class ValueBlockBuilder implements ValueBlock.MemberVisitor {
@@ -32,6 +33,16 @@ public final class ValueBlockBuilder implements ValueBlock.MemberVisitor {
      * @param hasGaps whether any one row of those tiles can be inserted afterwards without a rewrite
      */
     public ValueBlockBuilder(NativeHeap heap, int memberCount, int tileCount, ValueFormat format, boolean hasGaps) {
+        this(heap, memberCount, tileCount, format, hasGaps, _ -> {});
+    }
+
+    private ValueBlockBuilder(
+            NativeHeap heap,
+            int memberCount,
+            int tileCount,
+            ValueFormat format,
+            boolean hasGaps,
+            LongConsumer reserveBytes) {
         this.hasGaps = hasGaps;
         layout = Layout.choose(memberCount, tileCount);
         unit = Decimals.getUnit(format.scale());
@@ -44,7 +55,39 @@ public final class ValueBlockBuilder implements ValueBlock.MemberVisitor {
                     + MIN_GROUP_CAPACITY;
             tileCapacity += tileCount / SPARE_TILE_DIVISOR;
         }
-        block = new ValueBlock().allocate(heap, layout, tileCapacity, Math.toIntExact(slotCapacity), format);
+        block = new ValueBlock()
+                .allocate(heap, layout, tileCapacity, Math.toIntExact(slotCapacity), format, reserveBytes);
+    }
+
+    /**
+     * Returns a block without gaps, in the narrowest format.
+     *
+     * @param reserveBytes gets the size of the block before its allocation, and may throw
+     */
+    public static long createBlock(NativeHeap heap, ValueSequence values, LongConsumer reserveBytes) {
+        var sizes = new ValueBlock.MemberVisitor() {
+            int memberCount;
+            int tileCount;
+            ValueFormat format = ValueFormat.EMPTY;
+
+            @Override
+            public void visitMember(int row, long millionths) {
+                memberCount++;
+                tileCount = row / Bitsets.BITS + 1;
+                format = format.includeValue(millionths);
+            }
+        };
+        values.visitMembers(sizes);
+        ValueBlockBuilder builder =
+                new ValueBlockBuilder(heap, sizes.memberCount, sizes.tileCount, sizes.format, false, reserveBytes);
+        try {
+            values.visitMembers(builder);
+        } catch (RuntimeException e) {
+            // A slice may come from a damaged file.
+            heap.release(builder.block.getAddress());
+            throw e;
+        }
+        return builder.finishBlock();
     }
 
     /** Returns a block with the content of {@code source}, whose tiles and format must fit the given ones. */

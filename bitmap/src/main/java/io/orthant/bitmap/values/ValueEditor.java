@@ -7,6 +7,7 @@ import io.orthant.bitmap.IdInterval;
 import io.orthant.bitmap.kernel.Bitsets;
 import io.orthant.bitmap.memory.NativeHeap;
 import io.orthant.bitmap.values.ValueBlock.Layout;
+import java.util.function.IntUnaryOperator;
 
 /**
  * Edits one {@link ValueBlock} at a time. Each edit returns the row's previous millionths, or {@link Decimals#NO_VALUE}.
@@ -29,6 +30,25 @@ public final class ValueEditor {
 
     public ValueEditor(NativeHeap heap) {
         this.heap = heap;
+    }
+
+    /** Returns a new block with {@code values} in the rows, in any order, that {@code mapRow} returns. It omits those that get -1. */
+    public static long mapRows(NativeHeap heap, ValueSequence values, IntUnaryOperator mapRow) {
+        ValueEditor editor = new ValueEditor(heap);
+        editor.openBlock(ValueBlockBuilder.createBlock(heap, ValueSequence.EMPTY, _ -> {}));
+        try {
+            values.visitMembers((row, millionths) -> {
+                int newRow = mapRow.applyAsInt(row);
+                if (newRow >= 0) {
+                    editor.putValue(newRow, millionths);
+                }
+            });
+        } catch (RuntimeException e) {
+            // A slice may come from a damaged file.
+            heap.release(editor.block.getAddress());
+            throw e;
+        }
+        return editor.finishBlock();
     }
 
     /** Takes over the caller's reference to {@code address}, until {@link #finishBlock}. */
