@@ -25,7 +25,7 @@ final class CheckedLoad {
     private final SimulatedCluster cluster;
     private final FaultInjector faults;
     private final RunStatistics statistics;
-    private final RandomGenerator random;
+    private final RandomGenerator.SplittableGenerator random;
     private final int maxFillerCount;
     private final boolean allowsLoss;
     private final CounterTags counter = new CounterTags();
@@ -34,6 +34,7 @@ final class CheckedLoad {
     private Workload workload;
     private SharedTagWorkload sharedTags;
     private TokenChanges tokens;
+    private DefinitionWorkload definitions;
 
     /** @param allowsLoss makes one producer write {@link CounterTags}, which bound what a recovery may lose */
     CheckedLoad(
@@ -88,12 +89,18 @@ final class CheckedLoad {
         if (random.nextBoolean()) {
             sharedTags.start();
         }
+        definitions = new DefinitionWorkload(
+                cluster, random.split(), statistics, "d" + lossCount + "-", faults::handleAcknowledgement);
+        if (random.nextInt(3) == 0) {
+            definitions.start();
+        }
     }
 
     /** Stops most requests for a while, which makes a long wait cheap. */
     void setSuspended(boolean isSuspended) {
         workload.setSuspended(isSuspended);
         sharedTags.setSuspended(isSuspended);
+        definitions.setSuspended(isSuspended);
     }
 
     /** Ends all faults, and waits until every range is fully replicated. */
@@ -109,6 +116,7 @@ final class CheckedLoad {
         workload.stopCounter();
         clients.getModel().stopChecks();
         tokens.stopChecks();
+        definitions.stopChecks();
     }
 
     /** Follows {@link #prepareForLoss} and the recovery. The tags, operation IDs, routes and metadata stay as that has left them. */
@@ -141,6 +149,7 @@ final class CheckedLoad {
         stopClients();
         clients.checkAllData();
         sharedTags.checkHealthyOperations();
+        definitions.checkHealthyCluster();
         cluster.waitUntilNoDefect(tokens::findStaleNode, TIMEOUT);
     }
 
@@ -148,6 +157,7 @@ final class CheckedLoad {
         faults.stop();
         workload.stop();
         sharedTags.stop();
+        definitions.stop();
         tokens.stop();
         cluster.waitUntilNoDefect(
                 () -> workload.hasPendingWrite() || sharedTags.hasPendingWrite() ? "a write is not acknowledged" : null,

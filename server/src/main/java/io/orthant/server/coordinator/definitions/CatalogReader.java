@@ -15,6 +15,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
 
 /**
@@ -44,15 +45,18 @@ final class CatalogReader {
 
     /** Returns {@code known} if it is fresh, and otherwise a catalog that is. The usual case shares the frames of counts. */
     CompletableFuture<Catalog> readCatalog(Catalog known, ReadOptions options) {
+        long startNanos = environment.loop().getNanoTime();
         IdInterval interval = options.interval().isEmpty() ? IdInterval.ALL : options.interval();
         return runJob(new ReadCatalog(known.getVersion(), false), interval, Query.Mode.SHARED, options)
                 .thenCompose(result -> result.values()[ReadCatalog.IS_NEWER_INDEX] == 0
                         ? CompletableFuture.completedFuture(known)
-                        : surveyRanges(interval, options).thenApply(Survey::newest));
+                        : surveyRanges(interval, subtractElapsed(options, startNanos))
+                                .thenApply(Survey::newest));
     }
 
     /** Reads the version of each range of {@code interval}, and a catalog that is at least as new as all of them. */
     CompletableFuture<Survey> surveyRanges(IdInterval interval, ReadOptions options) {
+        long startNanos = environment.loop().getNanoTime();
         return runJob(new ReadCatalog(0, false), interval, Query.Mode.ITEMIZED, options)
                 .thenComposeAsync(
                         result -> {
@@ -60,10 +64,16 @@ final class CatalogReader {
                                     .sorted(Comparator.comparingLong(CatalogReader::getVersion))
                                     .toList();
                             long oldestVersion = getVersion(tiles.getFirst());
-                            return fetchCatalog(tiles.getLast(), options)
+                            return fetchCatalog(tiles.getLast(), subtractElapsed(options, startNanos))
                                     .thenApply(newest -> new Survey(newest, oldestVersion == newest.getVersion()));
                         },
                         environment.loop());
+    }
+
+    /** Returns the options for a further step of a request that began at {@code startNanos}. */
+    ReadOptions subtractElapsed(ReadOptions options, long startNanos) {
+        long elapsedMillis = TimeUnit.NANOSECONDS.toMillis(environment.loop().getNanoTime() - startNanos);
+        return options.withTimeoutMillis(Math.max(1, options.timeoutMillis() - elapsedMillis));
     }
 
     /** Returns an executor for work on a catalog or an expression, which must stay off the event loop. */

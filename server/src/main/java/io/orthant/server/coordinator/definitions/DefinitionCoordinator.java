@@ -16,9 +16,10 @@ import io.orthant.server.replica.definitions.CatalogUpdate;
 import io.orthant.server.replica.definitions.StoredDefinition;
 import io.orthant.server.replica.range.LocalReplicas;
 import io.orthant.server.runtime.Environment;
-import java.time.Instant;
+import java.time.Duration;
 import java.time.LocalDate;
 import java.time.ZoneId;
+import java.time.ZoneOffset;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -39,6 +40,16 @@ import org.jspecify.annotations.Nullable;
  * it; see {@link CatalogReader}. If one has a later catalog, the query is expanded and run again with that.
  */
 public final class DefinitionCoordinator {
+    /** An expansion that has succeeded or failed, and whether another catalog could change that result. */
+    private record Attempt(CompletableFuture<Expansion> result, boolean dependsOnCatalog) {
+        /** Unlike {@code thenCompose}, it returns the action's own future, whose cancellation ends a query. */
+        <T> CompletableFuture<T> startAction(Function<Expansion, CompletableFuture<T>> action) {
+            return result.thenApply(action)
+                    .exceptionally(CompletableFuture::failedFuture)
+                    .resultNow();
+        }
+    }
+
     private final Environment environment;
     private final QueryCoordinator queries;
     private final TagCoordinator tagOperations;
@@ -85,8 +96,11 @@ public final class DefinitionCoordinator {
 
     /** Returns the current date in the time zone of {@code catalog}. */
     public LocalDate getToday(Catalog catalog) {
-        return LocalDate.ofInstant(
-                Instant.ofEpochMilli(environment.loop().getWallClockMillis()), ZoneId.of(catalog.getTimeZone()));
+        return LocalDate.EPOCH
+                .atStartOfDay(ZoneOffset.UTC)
+                .plus(Duration.ofMillis(environment.loop().getWallClockMillis()))
+                .withZoneSameInstant(ZoneId.of(catalog.getTimeZone()))
+                .toLocalDate();
     }
 
     /** Creates or replaces a definition. Its tags are checked as those of a count are. */
@@ -110,7 +124,10 @@ public final class DefinitionCoordinator {
                             environment.loop().getWallClockMillis());
                     CatalogUpdate update = new CatalogEdit(catalog)
                             .putDefinitions(Map.of(request.name(), definition), catalog.getTimeZone());
-                    return queries.checkTags(expansion, toReadOptions(request.allowUnknownTags(), remaining))
+                    return queries.checkTags(
+                                    expansion,
+                                    new ReadOptions(
+                                            IdInterval.ALL, request.allowUnknownTags(), remaining.timeoutMillis()))
                             .thenApply(answer -> {
                                 response.set(new DefineResponse(answer.findUnknownTags(), answer.findMissingDays()));
                                 return update;
@@ -154,29 +171,32 @@ public final class DefinitionCoordinator {
             Function<Expansion, CompletableFuture<T>> action,
             boolean startsEarly) {
         if (!mayNeedExpansion(texts)) {
-            return action.apply(new Expansion(texts, today));
+            return action.apply(new Expansion(texts, today, options));
         }
+        long startNanos = environment.loop().getNanoTime();
         Catalog copy = reader.getCopy();
-        CompletableFuture<Expansion> expansion = new CompletableFuture<>();
-        if (!expandTexts(texts, today, copy, expansion)) {
-            return expansion.thenCompose(action);
+        Attempt attempt = expandTexts(texts, today, options, copy);
+        if (!attempt.dependsOnCatalog()) {
+            return attempt.startAction(action);
         }
         CompletableFuture<Catalog> fresh = reader.readCatalog(copy, options);
-        CompletableFuture<T> early = startsEarly ? startAction(expansion, action) : null;
+        CompletableFuture<T> early = startsEarly ? attempt.startAction(action) : null;
         return fresh.whenComplete((catalog, _) -> {
                     if (early != null && !copy.equals(catalog)) {
                         early.cancel(false);
                     }
                 })
-                .thenCompose(catalog -> {
-                    if (early != null && copy.equals(catalog)) {
-                        return early;
-                    }
-                    CompletableFuture<Expansion> repeated = new CompletableFuture<>();
-                    return CompletableFuture.runAsync(
-                                    () -> expandTexts(texts, today, catalog, repeated), reader.getExecutor(options))
-                            .thenCompose(_ -> repeated.thenCompose(action));
-                });
+                .thenCompose(catalog -> early != null && copy.equals(catalog)
+                        ? early
+                        : CompletableFuture.supplyAsync(
+                                        () -> expandTexts(
+                                                        texts,
+                                                        today,
+                                                        reader.subtractElapsed(options, startNanos),
+                                                        catalog)
+                                                .startAction(action),
+                                        reader.getExecutor(options))
+                                .thenCompose(Function.identity()));
     }
 
     private static boolean mayNeedExpansion(List<String> texts) {
@@ -188,28 +208,18 @@ public final class DefinitionCoordinator {
         return false;
     }
 
-    /** Completes {@code result}, and returns whether its value or its failure depends on {@code catalog}. */
-    private boolean expandTexts(
-            List<String> texts, @Nullable LocalDate today, Catalog catalog, CompletableFuture<Expansion> result) {
+    private Attempt expandTexts(List<String> texts, @Nullable LocalDate today, ReadOptions options, Catalog catalog) {
         LocalDate date = today == null ? getToday(catalog) : today;
         ExpressionExpander expander = createExpander(catalog, date);
+        CompletableFuture<Expansion> result = new CompletableFuture<>();
         try {
             List<String> expressions =
                     texts.stream().map(expander::expandExpression).toList();
-            result.complete(new Expansion(expressions, expander.hasUsedToday() ? date : today));
+            result.complete(new Expansion(expressions, expander.hasUsedToday() ? date : today, options));
         } catch (ExpressionException e) {
             result.completeExceptionally(e);
         }
-        return expander.hasUsedDefinitions() || (today == null && expander.hasUsedToday());
-    }
-
-    /** Unlike {@code thenCompose}, it returns the action's own future, whose cancellation ends the query. */
-    private static <T> CompletableFuture<T> startAction(
-            CompletableFuture<Expansion> expansion, Function<Expansion, CompletableFuture<T>> action) {
-        return expansion
-                .thenApply(action)
-                .exceptionally(CompletableFuture::failedFuture)
-                .resultNow();
+        return new Attempt(result, expander.hasUsedDefinitions() || (today == null && expander.hasUsedToday()));
     }
 
     private static ExpressionExpander createExpander(Catalog catalog, LocalDate today) {
@@ -226,12 +236,14 @@ public final class DefinitionCoordinator {
 
     /** {@code planner} runs under the lock, with the newest catalog and the remaining timeout. */
     private CompletableFuture<Void> changeCatalog(
-            WriteOptions options, BiFunction<Catalog, WriteOptions, CompletableFuture<CatalogUpdate>> planner) {
+            WriteOptions options, BiFunction<Catalog, ReadOptions, CompletableFuture<CatalogUpdate>> planner) {
         return tagOperations.changeDefinitions(options, remaining -> {
-            ReadOptions readOptions = toReadOptions(true, remaining);
+            long startNanos = environment.loop().getNanoTime();
+            ReadOptions readOptions =
+                    new ReadOptions(IdInterval.ALL, true, remaining.timeout().toMillis());
             return reader.surveyRanges(IdInterval.ALL, readOptions)
                     .thenComposeAsync(
-                            survey -> planner.apply(survey.newest(), remaining)
+                            survey -> planner.apply(survey.newest(), reader.subtractElapsed(readOptions, startNanos))
                                     .thenApplyAsync(
                                             update -> encodeUpdate(survey, update), reader.getExecutor(readOptions)),
                             reader.getExecutor(readOptions));
@@ -243,10 +255,5 @@ public final class DefinitionCoordinator {
         return survey.isInAllRanges()
                 ? update.encode()
                 : survey.newest().applyUpdate(update).encode();
-    }
-
-    private static ReadOptions toReadOptions(boolean allowsUnknownTags, WriteOptions options) {
-        return new ReadOptions(
-                IdInterval.ALL, allowsUnknownTags, options.timeout().toMillis());
     }
 }

@@ -1,5 +1,6 @@
 package io.orthant.server.coordinator.definitions;
 
+import io.orthant.server.coordinator.read.context.ReadOptions;
 import java.time.LocalDate;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -8,8 +9,9 @@ import org.jspecify.annotations.Nullable;
  * The expressions of a request without references and relative dates.
  *
  * @param today null if the request has neither set nor used it
+ * @param options those of the request, with the timeout that remains
  */
-public record Expansion(List<String> expressions, @Nullable LocalDate today) {
+public record Expansion(List<String> expressions, @Nullable LocalDate today, ReadOptions options) {
     /** Returns the expression of a request that has one. */
     public String getExpression() {
         return expressions.getFirst();

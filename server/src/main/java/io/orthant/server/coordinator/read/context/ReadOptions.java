@@ -39,6 +39,11 @@ public record ReadOptions(
                 interval, allowsUnknownTags, timeoutMillis, ignoresRestoreFence, newVersion, trace, clientId);
     }
 
+    public ReadOptions withTimeoutMillis(long newTimeoutMillis) {
+        return new ReadOptions(
+                interval, allowsUnknownTags, newTimeoutMillis, ignoresRestoreFence, version, trace, clientId);
+    }
+
     public ReadOptions withTrace(Trace newTrace) {
         return new ReadOptions(
                 interval, allowsUnknownTags, timeoutMillis, ignoresRestoreFence, version, newTrace, clientId);
