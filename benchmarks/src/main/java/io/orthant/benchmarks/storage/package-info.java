@@ -1,0 +1,2 @@
+/** Times one range in the bitmap module alone. */
+package io.orthant.benchmarks.storage;
