@@ -161,7 +161,7 @@ class PageWriterTest {
     }
 
     /** Every logged edit must be effective, and together they must turn {@code replayed} into the model. */
-    private void checkLog(TreeMap<Integer, RoaringBitmap> replayed) {
+    private void checkLog(Map<Integer, RoaringBitmap> replayed) {
         RoaringBitmap replacedIds = new RoaringBitmap();
         for (EditBatch batch : content.log.listBatches()) {
             for (int index = 0; index < batch.getEditCount(); index++) {

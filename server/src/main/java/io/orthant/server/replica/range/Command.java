@@ -9,12 +9,13 @@ import java.util.Map;
 public sealed interface Command {
     List<Class<? extends Record>> TYPES = List.of(
             ApplyWriteV1.class,
-            Split.class,
+            Format3.Split.class,
             CompareDigests.class,
             AdvanceClock.class,
             ApplyWrite.class,
             Reconcile.class,
-            ApplyWrites.class);
+            ApplyWrites.class,
+            Split.class);
 
     /**
      * @param elapsedMillis monotonic time since this leader's previous write, so no clock jump expires a producer
@@ -45,8 +46,21 @@ public sealed interface Command {
         }
     }
 
-    /** The IDs from {@code atId} on become a new range with the same replicas. */
-    record Split(long atId) implements Command {}
+    /**
+     * The IDs from {@code atId} on become a new range with the same replicas.
+     *
+     * @param disownsTags whether the new range may omit the tags in which it has no member; false in logs of release 0.3.0
+     */
+    record Split(long atId, boolean disownsTags) implements Command {
+        public Split(long atId) {
+            this(atId, true);
+        }
+    }
+
+    /** Commands that only logs of the formats 1 to 3 have, under their names of that time. */
+    interface Format3 {
+        record Split(long atId) {}
+    }
 
     /** Each replica computes a digest of its content at this index and sends it to the others. */
     record CompareDigests() implements Command {}

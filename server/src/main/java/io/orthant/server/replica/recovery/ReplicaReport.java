@@ -75,7 +75,7 @@ public record ReplicaReport(
         operations.addView(view);
         for (long index = view.appliedIndex() + 1; index <= log.getLastIndex(); index++) {
             switch (RangeState.decodeCommand(log.getEntry(index))) {
-                case Command.Split(long atId) -> splitIndexes.put(atId, index);
+                case Command.Split(long atId, boolean _) -> splitIndexes.put(atId, index);
                 case Command.Reconcile reconcile
                 when isSystemRange ->
                     metadata = new TreeMap<>(

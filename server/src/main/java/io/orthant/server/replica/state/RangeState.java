@@ -68,6 +68,10 @@ public final class RangeState {
     }
 
     private static final RecordCodec COMMAND_CODEC = new RecordCodec(Command.TYPES);
+
+    /** In the metadata of a right half; see {@link RangeStore#getBirthSeconds}. */
+    private static final String BIRTH_SECONDS_KEY = "storage/birth-seconds";
+
     private static final Result DONE = new Result.Completed(Outcome.DONE, 0);
 
     /** A payload starts with the index of its command's type. */
@@ -100,6 +104,11 @@ public final class RangeState {
         termHistory = TermHistory.readFrom(imageMetadata.getPlainEntries());
         index = image.index();
         term = image.term();
+        restoreBirthSeconds();
+    }
+
+    private void restoreBirthSeconds() {
+        store.setBirthSeconds(Integer.parseInt(metadata.getOrDefault(BIRTH_SECONDS_KEY, "0")));
     }
 
     public static byte[] encodeCommand(Command command) {
@@ -111,7 +120,11 @@ public final class RangeState {
             return null;
         }
         Object decoded = COMMAND_CODEC.decode(ByteBuffer.wrap(entry.payload()));
-        return decoded instanceof Command.ApplyWriteV1 write ? write.toCommand() : (Command) decoded;
+        return switch (decoded) {
+            case Command.ApplyWriteV1 write -> write.toCommand();
+            case Command.Format3.Split(long atId) -> new Command.Split(atId, false);
+            default -> (Command) decoded;
+        };
     }
 
     /** Returns whether a command other than {@code ApplyWrites} may edit members or read files. */
@@ -180,7 +193,8 @@ public final class RangeState {
                 writes.forEach(write -> results.add(applyWrite(write)));
                 yield new Result.Shared(results);
             }
-            case Command.Split(long atId) -> new Result.SplitOff(List.of(split(atId)));
+            case Command.Split(long atId, boolean disownsTags) ->
+                new Result.SplitOff(List.of(split(atId, disownsTags)));
             case Command.Reconcile reconcile -> reconcile(reconcile);
             case Command.AdvanceClock(long elapsedMillis) -> {
                 advanceClock(elapsedMillis);
@@ -328,6 +342,7 @@ public final class RangeState {
         if (fence.discardsData(next)) {
             store.close();
             store = RangeStore.create(store.getHeap(), descriptor.interval());
+            restoreBirthSeconds();
             stager = new TagStager(stager.getVersions(), store);
             streams = StreamTable.EMPTY;
             definitions = definitions.withResolved(RangeDefinitions.RESTORE_ID, false);
@@ -354,7 +369,7 @@ public final class RangeState {
         return !stager.getVersions().staged().isEmpty()
                 || !registrar.getRegistry().openOperations().isEmpty()
                 || streams.getStreamCount() > 0
-                || store.getVersion().hasTagWithPrefix("")
+                || store.getVersion().streamTags("", null).anyMatch(store.getVersion()::ownsTag)
                 || countUsers(new Expression.All()) > 0
                 || SuppressionList.streamUsers(store.getVersion(), IdInterval.ALL)
                         .findAny()
@@ -381,7 +396,7 @@ public final class RangeState {
         }
         List<RangeState> rightHalves = new ArrayList<>();
         for (Command.LostSplit lost : command.lostSplits().reversed()) {
-            RangeState rightHalf = split(lost.atId());
+            RangeState rightHalf = split(lost.atId(), false);
             if (lost.createsRightHalf()) {
                 rightHalves.addFirst(rightHalf);
             } else {
@@ -401,7 +416,7 @@ public final class RangeState {
         return half;
     }
 
-    private RangeState split(long atId) {
+    private RangeState split(long atId, boolean disownsTags) {
         IdInterval interval = descriptor.interval();
         RangeDescriptor right =
                 new RangeDescriptor(new IdInterval(atId, interval.lastId()), descriptor.configuration());
@@ -409,6 +424,12 @@ public final class RangeState {
         writeSampler.clear();
         producers.markShared();
         RangeState rightHalf = new RangeState(createImage(right), store.splitOff(atId));
+        if (disownsTags) {
+            rightHalf.store.setClockMillis(producers.getClockMillis());
+            rightHalf.store.disownTags();
+            rightHalf.metadata = ReconciliationKeys.withValue(
+                    rightHalf.metadata, BIRTH_SECONDS_KEY, rightHalf.store.getBirthSeconds());
+        }
         streams = streams.clipTo(descriptor.interval());
         return rightHalf;
     }

@@ -52,7 +52,7 @@ public final class ReconciliationKeys {
         return withValue(metadata, PRE_SPLIT, isPreSplit ? 1 : 0);
     }
 
-    private static Map<String, String> withValue(Map<String, String> metadata, String key, long value) {
+    static Map<String, String> withValue(Map<String, String> metadata, String key, long value) {
         Map<String, String> copy = new TreeMap<>(metadata);
         copy.compute(key, (_, _) -> value == 0 ? null : Long.toString(value));
         return Collections.unmodifiableMap(copy);

@@ -1,6 +1,7 @@
 package io.orthant.server.replica.state;
 
 import io.orthant.bitmap.storage.RangeVersion;
+import io.orthant.bitmap.storage.TagKey;
 import io.orthant.server.replica.tags.TagVersions;
 import java.util.Collections;
 import java.util.Map;
@@ -30,7 +31,7 @@ public record TagRecordExpiry(long operationId, long startMillis) {
                 Long.parseLong(metadata.getOrDefault(START_MILLIS, "0")));
     }
 
-    /** Returns the highest operation ID with a record of a prefix, or of a tag that {@code data} lacks; 0 if there is none. */
+    /** Returns the highest operation ID with a record of a prefix, or of a tag that {@code data} does not own; 0 if there is none. */
     public static long findLastDropId(TagVersions versions, RangeVersion data) {
         return findLastDropId(versions, data, Long.MAX_VALUE);
     }
@@ -40,7 +41,7 @@ public record TagRecordExpiry(long operationId, long startMillis) {
         return Stream.concat(
                         versions.idsByPrefix().values().stream(),
                         versions.idsByTag().entrySet().stream()
-                                .filter(entry -> !data.hasTag(entry.getKey()))
+                                .filter(entry -> !data.ownsTag(TagKey.of(entry.getKey())))
                                 .map(Map.Entry::getValue))
                 .filter(operationId -> operationId > versions.forgottenId() && operationId <= maxOperationId)
                 .reduce(0L, Math::max);

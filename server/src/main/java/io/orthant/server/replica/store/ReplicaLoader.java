@@ -192,7 +192,7 @@ public final class ReplicaLoader {
                     : null;
             if (batch != null) {
                 chunks.addBatch(UpdateBatch.wrap(batch));
-            } else if (command instanceof Command.Split(long atId)) {
+            } else if (command instanceof Command.Split(long atId, boolean _)) {
                 chunks.removeFrom(atId);
             }
         }
