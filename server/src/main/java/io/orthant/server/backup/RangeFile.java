@@ -11,6 +11,8 @@ import io.orthant.bitmap.ids.UpdateBatch.Kind;
 import io.orthant.bitmap.storage.RangeVersion;
 import io.orthant.bitmap.storage.SuppressionList;
 import io.orthant.bitmap.storage.TagKey;
+import io.orthant.bitmap.storage.TagView;
+import io.orthant.bitmap.storage.UserValues;
 import io.orthant.client.api.StreamSegment;
 import io.orthant.server.backup.Manifest.FileEntry;
 import io.orthant.server.codec.Checksums;
@@ -35,7 +37,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The file of one range in a backup: a magic that includes the format version, the length-prefixed positions of its streams, then length-prefixed {@link UpdateBatch}es
- * that rebuild the known users, every tag and the suppression list, then a length of 0. It holds logical content, not segment files, so it
+ * that rebuild the known users, every tag with its values and the suppression list, then a length of 0. It holds logical content, not segment files, so it
  * restores into any range bounds and contains no deleted data.
  */
 public final class RangeFile {
@@ -53,12 +55,19 @@ public final class RangeFile {
     /** Full chunks encode to a few bytes but take time to apply; this many pairs equal 8 MiB of bitsets. */
     private static final long TARGET_BATCH_PAIRS = 1 << 26;
 
+    /** At most 1 MiB of values. */
+    private static final int MAX_PAGE_VALUE_COUNT = 1 << 17;
+
     /** At most 1 MiB of string IDs. */
     private static final int MAX_UNPAGED_LISTED_COUNT = 4000;
 
     /** Receives each batch of a file; it may throw to abandon the file. */
     public interface BatchHandler {
         void handleBatch(UpdateBatch batch) throws IOException;
+    }
+
+    private interface PageHandler {
+        void handlePage(IdSet userIds) throws IOException;
     }
 
     private final RangeVersion version;
@@ -165,7 +174,11 @@ public final class RangeFile {
                 ? version.createTagReader(TARGET_BATCH_BYTES, MAX_UNPAGED_LISTED_COUNT)
                 : _ -> null;
         for (TagKey key : version.listKeys("")) {
-            writeTag(key.toString(), reader.apply(key));
+            if (UserValues.hasValues(version, key)) {
+                writeValues(key);
+            } else {
+                writeTag(key.toString(), reader.apply(key));
+            }
         }
         for (Iterator<IdSet> parts =
                         SuppressionList.streamUsers(version, interval).iterator();
@@ -186,18 +199,28 @@ public final class RangeFile {
         }
     }
 
-    /** Writes at least one update, so that an empty tag stays known. */
+    private void writeValues(TagKey key) throws IOException {
+        String tag = key.toString();
+        try (TagView view = new TagView()) {
+            view.open(version, key);
+            selectPages(new Expression.Tag(tag), MAX_PAGE_VALUE_COUNT, userIds -> {
+                updates.appendValues(Kind.PUT, tag, UserValues.readValues(version, view, userIds));
+                flushFullBatch();
+            });
+        }
+    }
+
     private void writeSet(Kind kind, String tag, Expression expression) throws IOException {
+        selectPages(expression, TARGET_BATCH_PAIRS, userIds -> appendUpdate(kind, tag, userIds));
+    }
+
+    /** Passes at least one page, so that an empty tag stays known. */
+    private void selectPages(Expression expression, long maxIdCount, PageHandler handler) throws IOException {
         Plan plan = Plan.compile(expression);
         for (Long fromId = interval.firstId(); fromId != null; ) {
             Selection selection = Evaluator.getForCurrentThread()
-                    .select(
-                            plan,
-                            version,
-                            new IdInterval(fromId, interval.lastId()),
-                            TARGET_BATCH_PAIRS,
-                            TARGET_BATCH_BYTES);
-            appendUpdate(kind, tag, selection.ids());
+                    .select(plan, version, new IdInterval(fromId, interval.lastId()), maxIdCount, TARGET_BATCH_BYTES);
+            handler.handlePage(selection.ids());
             fromId = selection.nextId();
             SlicedThread.yieldIfDue();
         }
@@ -205,6 +228,10 @@ public final class RangeFile {
 
     private void appendUpdate(Kind kind, String tag, IdSet userIds) throws IOException {
         updates.append(kind, tag, userIds);
+        flushFullBatch();
+    }
+
+    private void flushFullBatch() throws IOException {
         if (updates.getByteCount() >= TARGET_BATCH_BYTES || updates.getPairCount() >= TARGET_BATCH_PAIRS) {
             flushBatch();
         }
