@@ -191,7 +191,7 @@ paths:
                     format: { type: string, enum: [text, roaring64], default: text }
                     version:
                       type: string
-                      description: From the plan of the same expression. If one of its tags was saved, replaced or dropped since, the export fails with 409.
+                      description: From the plan of the same expression. If one of its tags was saved, replaced or dropped since, or one of its definitions changed, the export fails with 409. It also sets `today`.
                     end_marker:
                       type: boolean
                       default: false
@@ -200,6 +200,8 @@ paths:
         "200":
           description: One ID per line, ascending, or the 64-bit portable Roaring format.
           headers:
+            Orthant-Today:
+              schema: { $ref: "#/components/schemas/Today" }
             Orthant-Unverified-Tags:
               description: The `unverified_tags`, percent-encoded and separated by commas.
               schema: { type: string }
@@ -332,6 +334,7 @@ paths:
                     tag: { $ref: "#/components/schemas/Tag" }
                     expression: { $ref: "#/components/schemas/Expression" }
                     allow_unknown_tags: { type: boolean, default: false }
+                    today: { $ref: "#/components/schemas/Today" }
                     if_absent: { type: boolean, default: false, description: Respond with 409 if the tag exists. }
       responses:
         "200":
@@ -339,6 +342,108 @@ paths:
           content:
             application/json:
               schema: { $ref: "#/components/schemas/Count" }
+        default: { $ref: "#/components/responses/Problem" }
+
+  /v1/definitions:
+    get:
+      operationId: listDefinitions
+      tags: [Definitions]
+      summary: List the definitions by name
+      x-role: count
+      parameters:
+        - { name: prefix, in: query, schema: { type: string } }
+        - $ref: "#/components/parameters/TimeoutMs"
+        - $ref: "#/components/parameters/IdsAsStrings"
+      responses:
+        "200":
+          description: Success.
+          content:
+            application/json:
+              schema: { $ref: "#/components/schemas/Definitions" }
+        default: { $ref: "#/components/responses/Problem" }
+    post:
+      operationId: putDefinition
+      tags: [Definitions]
+      summary: Create or replace the definition that expressions use as `@name`
+      x-role: write
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              allOf:
+                - $ref: "#/components/schemas/WriteFields"
+                - type: object
+                  required: [name, expression]
+                  properties:
+                    name: { $ref: "#/components/schemas/Tag" }
+                    expression: { $ref: "#/components/schemas/Expression" }
+                    description: { type: string, maxLength: 2000, description: "If absent, an existing definition keeps its own." }
+                    allow_unknown_tags: { type: boolean, default: false }
+                    if_absent: { type: boolean, default: false, description: Respond with 409 if the definition exists. }
+      responses:
+        "200":
+          description: Success.
+          content:
+            application/json:
+              schema: { $ref: "#/components/schemas/DefinitionCheck" }
+        default: { $ref: "#/components/responses/Problem" }
+
+  /v1/definitions/delete:
+    post:
+      operationId: deleteDefinition
+      tags: [Definitions]
+      summary: Delete a definition that no other uses
+      x-role: write
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              allOf:
+                - $ref: "#/components/schemas/WriteFields"
+                - type: object
+                  required: [name]
+                  properties:
+                    name: { $ref: "#/components/schemas/Tag" }
+      responses:
+        "200": { $ref: "#/components/responses/Done" }
+        default: { $ref: "#/components/responses/Problem" }
+
+  /v1/time-zone:
+    get:
+      operationId: getTimeZone
+      tags: [Definitions]
+      summary: Return the time zone of relative dates, and the date there
+      x-role: count
+      parameters:
+        - $ref: "#/components/parameters/TimeoutMs"
+        - $ref: "#/components/parameters/IdsAsStrings"
+      responses:
+        "200":
+          description: Success.
+          content:
+            application/json:
+              schema: { $ref: "#/components/schemas/TimeZone" }
+        default: { $ref: "#/components/responses/Problem" }
+    post:
+      operationId: setTimeZone
+      tags: [Definitions]
+      summary: Set the time zone of relative dates
+      x-role: admin
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              allOf:
+                - $ref: "#/components/schemas/WriteFields"
+                - type: object
+                  required: [time_zone]
+                  properties:
+                    time_zone: { type: string, examples: [Europe/Berlin] }
+      responses:
+        "200": { $ref: "#/components/responses/Done" }
         default: { $ref: "#/components/responses/Problem" }
 
   /v1/tags/drop:
@@ -1084,6 +1189,14 @@ components:
       description: With `allow_unknown_tags`, the tags, patterns and tag ranges that were read as empty. Omitted if there are none.
       type: array
       items: { type: string }
+    MissingDays:
+      description: The name of each day that has no tag, in the tag ranges between two dates. Omitted if there are none.
+      type: array
+      items: { type: string }
+    Today:
+      description: The date for which `{today}` stands; by default the current one in the cluster's time zone. A response has it if the request has set or used it.
+      type: string
+      format: date
     UnverifiedTags:
       description: Tags that are empty in the queried interval, and that only unavailable ranges outside it might know.
       type: array
@@ -1112,6 +1225,7 @@ components:
             from_id: { $ref: "#/components/schemas/Id", description: Inclusive. }
             to_id: { $ref: "#/components/schemas/Id", description: Exclusive; null means no bound. }
             allow_unknown_tags: { type: boolean, default: false }
+            today: { $ref: "#/components/schemas/Today" }
     WriteFields:
       description: A retry repeats `producer_id` and `sequence`; each part of the request then takes effect at most once.
       allOf:
@@ -1232,6 +1346,33 @@ components:
         count: { $ref: "#/components/schemas/Size" }
         unverified_tags: { $ref: "#/components/schemas/UnverifiedTags" }
         unknown_tags: { $ref: "#/components/schemas/UnknownTags" }
+        missing_days: { $ref: "#/components/schemas/MissingDays" }
+        today: { $ref: "#/components/schemas/Today" }
+    Definition:
+      type: object
+      required: [name, expression, description, owner, updated_at]
+      properties:
+        name: { $ref: "#/components/schemas/Tag" }
+        expression: { $ref: "#/components/schemas/Expression" }
+        description: { type: string }
+        owner: { type: string, description: The name of the token that has changed it last. }
+        updated_at: { type: string, format: date-time }
+    Definitions:
+      type: object
+      required: [definitions]
+      properties:
+        definitions: { type: array, items: { $ref: "#/components/schemas/Definition" } }
+    DefinitionCheck:
+      type: object
+      properties:
+        unknown_tags: { $ref: "#/components/schemas/UnknownTags" }
+        missing_days: { $ref: "#/components/schemas/MissingDays" }
+    TimeZone:
+      type: object
+      required: [time_zone, today]
+      properties:
+        time_zone: { type: string }
+        today: { type: string, format: date }
     Counts:
       type: object
       required: [counts]
@@ -1239,6 +1380,8 @@ components:
         counts: { type: array, items: { $ref: "#/components/schemas/Size" } }
         unverified_tags: { $ref: "#/components/schemas/UnverifiedTags" }
         unknown_tags: { $ref: "#/components/schemas/UnknownTags" }
+        missing_days: { $ref: "#/components/schemas/MissingDays" }
+        today: { $ref: "#/components/schemas/Today" }
     Overlap:
       type: object
       required: [counts]
@@ -1246,6 +1389,8 @@ components:
         counts: { type: array, items: { type: array, items: { $ref: "#/components/schemas/Size" } } }
         unverified_tags: { $ref: "#/components/schemas/UnverifiedTags" }
         unknown_tags: { $ref: "#/components/schemas/UnknownTags" }
+        missing_days: { $ref: "#/components/schemas/MissingDays" }
+        today: { $ref: "#/components/schemas/Today" }
     TagCount:
       type: object
       required: [tag, count]
@@ -1260,6 +1405,8 @@ components:
         tags: { type: array, items: { $ref: "#/components/schemas/TagCount" } }
         unverified_tags: { $ref: "#/components/schemas/UnverifiedTags" }
         unknown_tags: { $ref: "#/components/schemas/UnknownTags" }
+        missing_days: { $ref: "#/components/schemas/MissingDays" }
+        today: { $ref: "#/components/schemas/Today" }
     Tags:
       type: object
       required: [tags, next_tag]
@@ -1274,6 +1421,8 @@ components:
         next_id: { $ref: "#/components/schemas/Id" }
         unverified_tags: { $ref: "#/components/schemas/UnverifiedTags" }
         unknown_tags: { $ref: "#/components/schemas/UnknownTags" }
+        missing_days: { $ref: "#/components/schemas/MissingDays" }
+        today: { $ref: "#/components/schemas/Today" }
     ExportPart:
       type: object
       required: [from_id, count, urls]
@@ -1292,6 +1441,8 @@ components:
         id_type: { $ref: "#/components/schemas/IdType" }
         unverified_tags: { $ref: "#/components/schemas/UnverifiedTags" }
         unknown_tags: { $ref: "#/components/schemas/UnknownTags" }
+        missing_days: { $ref: "#/components/schemas/MissingDays" }
+        today: { $ref: "#/components/schemas/Today" }
     Range:
       type: object
       required: [range_id, from_id, replicas, leader, in_sync_replicas, learners, stored_bytes, updates_per_second, evaluation_cores]

@@ -213,6 +213,16 @@ def test_retention_rules(client):
     assert client.list_retention_rules().rules == []
 
 
+def test_definitions(client):
+    client.set_time_zone(api.SetTimeZoneRequest(time_zone="Asia/Tokyo"))
+    assert client.get_time_zone().time_zone == "Asia/Tokyo"
+    client.put_definition(api.PutDefinitionRequest(name="second", expression="set:b"))
+    assert [definition.name for definition in client.list_definitions().definitions] == ["second"]
+    assert count_users(client, "@second") == 2
+    client.delete_definition(api.DeleteDefinitionRequest(name="second"))
+    assert client.list_definitions().definitions == []
+
+
 def test_tokens(client, id_type):
     token = client.create_token(api.CreateTokenRequest(name="ana", roles=["count", "write"], tag_prefix="ana/")).token
     analyst = Client(client.url, client.security_directory, token)

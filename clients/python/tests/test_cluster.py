@@ -12,6 +12,7 @@ import subprocess
 from collections.abc import Iterator
 from contextlib import ExitStack
 from dataclasses import dataclass
+from datetime import date, datetime
 from pathlib import Path
 from typing import Any
 
@@ -54,6 +55,35 @@ def find_free_ports(port_count: int) -> int:
 
 def run_command(*arguments: object) -> None:
     subprocess.run([LAUNCHER, *map(str, arguments)], check=True)
+
+
+def test_definitions_and_relative_dates(client: Client) -> None:
+    first, second = sorted(A)[:2]
+    client.add_users("page views:2027-01-08", [first])
+    client.add_users("page views:2027-01-09", [second])
+    with pytest.warns(orthant.UnknownTagsWarning), pytest.warns(orthant.MissingDaysWarning):
+        client.put_definition(
+            "recent visitors",
+            any_of(orthant.last_days("page views:", 2, days_ago=10_000)),
+            description="two days",
+            allow_unknown_tags=True,
+        )
+    recent = orthant.definition("recent visitors")
+    today = date.fromordinal(date(2027, 1, 9).toordinal() + 10_000)
+
+    assert client.count(recent & a, today=today) == 2
+    assert list(client.iterate_users(recent, today=datetime(today.year, today.month, today.day, 23))) == [first, second]
+    with pytest.warns(orthant.MissingDaysWarning) as caught:
+        assert client.count(any_of(orthant.last_days("page views:", 2)), today="2027-01-10") == 1
+    assert str(caught[0].message).endswith("['page views:2027-01-10']")
+    assert client.list_definitions("recent")["recent visitors"].description == "two days"
+    with pytest.raises(orthant.ConflictError):
+        client.put_definition("recent visitors", a, if_absent=True)
+    client.set_time_zone("Asia/Tokyo")
+    assert client.get_time_zone() == "Asia/Tokyo"
+    client.delete_definition("recent visitors")
+    client.drop_prefix("page views:")
+    assert client.list_definitions() == {}
 
 
 def test_string_ids(tmp_path: Path) -> None:

@@ -15,6 +15,7 @@ from .errors import (
     InvalidExpressionError,
     InvalidRequestError,
     LimitExceededError,
+    MissingDaysWarning,
     OrthantError,
     Overflow,
     OverloadedError,
@@ -37,6 +38,8 @@ from .expression import (
     TagRange,
     any_of,
     at_least,
+    definition,
+    last_days,
     prefix,
     sample,
     sum_of,
@@ -44,13 +47,14 @@ from .expression import (
     tag_range,
     value,
 )
-from .results import Breakdown, Deletions, Overlap, Unsuppressions, Update, UserPage
+from .results import Breakdown, Definition, Deletions, Overlap, Unsuppressions, Update, UserPage
 
 __all__ = [
     "ALL",
     "Breakdown",
     "Client",
     "ConflictError",
+    "Definition",
     "Deletions",
     "Expression",
     "FailedRange",
@@ -60,6 +64,7 @@ __all__ = [
     "InvalidExpressionError",
     "InvalidRequestError",
     "LimitExceededError",
+    "MissingDaysWarning",
     "OrthantError",
     "Overflow",
     "Overlap",
@@ -82,6 +87,8 @@ __all__ = [
     "WrongClusterError",
     "any_of",
     "at_least",
+    "definition",
+    "last_days",
     "prefix",
     "sample",
     "sum_of",

@@ -16,6 +16,7 @@ from collections import deque
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from concurrent.futures import Future, ThreadPoolExecutor
 from dataclasses import asdict
+from datetime import date, datetime
 from decimal import Decimal
 from pathlib import Path
 from typing import IO, Any, Literal, SupportsFloat, SupportsIndex, TypeVar
@@ -32,6 +33,7 @@ from .errors import (
     FailedRange,
     IgnoredColumnsWarning,
     IncrementOverflowError,
+    MissingDaysWarning,
     OrthantError,
     Overflow,
     OverloadedError,
@@ -43,7 +45,7 @@ from .errors import (
     UnverifiedTagsWarning,
 )
 from .expression import Expression, Prefix, TagRange
-from .results import Breakdown, Deletions, Overlap, Unsuppressions, Update, UserPage
+from .results import Breakdown, Definition, Deletions, Overlap, Unsuppressions, Update, UserPage
 
 _T = TypeVar("_T")
 
@@ -67,8 +69,8 @@ _END_MARKER = b"\tend of export\n"
 class Client:
     """A connection to an Orthant cluster. Thread-safe.
 
-    An expression is text or an :class:`Expression`. Queries take ``from_id`` (inclusive), ``to_id`` (exclusive) and
-    ``allow_unknown_tags``. Failures raise a subclass of :class:`OrthantError`.
+    An expression is text or an :class:`Expression`. Queries take ``from_id`` (inclusive), ``to_id`` (exclusive),
+    ``allow_unknown_tags`` and ``today``, the date for ``{today}``. Failures raise a subclass of :class:`OrthantError`.
 
     Args:
         urls: One or more nodes. Default: ``ORTHANT_URL``, or ``http://127.0.0.1:7700``.
@@ -124,9 +126,10 @@ class Client:
         from_id: int = 0,
         to_id: int | None = None,
         allow_unknown_tags: bool = False,
+        today: date | str | None = None,
     ) -> int:
         """Return the exact number of users that match."""
-        fields = _encode_options(from_id, to_id, allow_unknown_tags)
+        fields = _encode_options(from_id, to_id, allow_unknown_tags, today)
         return int(self._query("/v1/count", Kind.COUNT, expression=convert_to_text(expression), **fields)["count"])
 
     def count_all(
@@ -136,9 +139,10 @@ class Client:
         from_id: int = 0,
         to_id: int | None = None,
         allow_unknown_tags: bool = False,
+        today: date | str | None = None,
     ) -> list[int]:
         """Count several expressions on the same version of each range."""
-        fields = _encode_options(from_id, to_id, allow_unknown_tags)
+        fields = _encode_options(from_id, to_id, allow_unknown_tags, today)
         return list(self._query("/v1/counts", Kind.SCAN, expressions=_list_texts(expressions), **fields)["counts"])
 
     def get_overlap(
@@ -148,10 +152,11 @@ class Client:
         from_id: int = 0,
         to_id: int | None = None,
         allow_unknown_tags: bool = False,
+        today: date | str | None = None,
     ) -> Overlap:
         """Count the pairwise intersections of expressions."""
         texts = _list_texts(expressions)
-        fields = _encode_options(from_id, to_id, allow_unknown_tags)
+        fields = _encode_options(from_id, to_id, allow_unknown_tags, today)
         return Overlap(texts, self._query("/v1/overlap", Kind.SCAN, expressions=texts, **fields)["counts"])
 
     def get_breakdown(
@@ -164,9 +169,10 @@ class Client:
         from_id: int = 0,
         to_id: int | None = None,
         allow_unknown_tags: bool = False,
+        today: date | str | None = None,
     ) -> Breakdown:
         """Count an audience's users in the tags with ``prefix``, in ``tags``, or in all tags."""
-        fields = _encode_options(from_id, to_id, allow_unknown_tags)
+        fields = _encode_options(from_id, to_id, allow_unknown_tags, today)
         fields.update(prefix=prefix, tags=None if tags is None else _list_tag_names(tags), top=top)
         response = self._query("/v1/breakdown", Kind.SCAN, expression=convert_to_text(expression), **fields)
         return Breakdown(response["count"], {item["tag"]: item["count"] for item in response["tags"]})
@@ -196,9 +202,10 @@ class Client:
         from_id: int = 0,
         to_id: int | None = None,
         allow_unknown_tags: bool = False,
+        today: date | str | None = None,
     ) -> UserPage:
         """Return one page of matching user IDs."""
-        fields = _encode_options(from_id, to_id, allow_unknown_tags)
+        fields = _encode_options(from_id, to_id, allow_unknown_tags, today)
         # Python reads any integer exactly, so a string in the response is always a string ID.
         fields.update(limit=limit, ids_as_strings=False)
         response = self._query("/v1/users", Kind.SCAN, expression=convert_to_text(expression), **fields)
@@ -211,13 +218,14 @@ class Client:
         from_id: int = 0,
         to_id: int | None = None,
         allow_unknown_tags: bool = False,
+        today: date | str | None = None,
     ) -> Iterator[Any]:
         """Stream all matching IDs in the order of ``list_users``, in bounded memory.
 
         They are ``int`` or ``str``, as the cluster's ID type decides. A failure raises; it never ends early.
         The first 256 MiB are held back, so that the export can start again after a save, replace or drop of its tags.
         """
-        fields = _encode_options(from_id, to_id, allow_unknown_tags)
+        fields = _encode_options(from_id, to_id, allow_unknown_tags, today)
         has_output = False
         for attempt_count in itertools.count(1):
             try:
@@ -240,6 +248,7 @@ class Client:
         from_id: int = 0,
         to_id: int | None = None,
         allow_unknown_tags: bool = False,
+        today: date | str | None = None,
     ) -> None:
         """Write all matching IDs to a file, one per line. The file appears only when it is complete."""
         target = Path(path).resolve()
@@ -249,7 +258,7 @@ class Client:
             partial_file = Path(directory, "partial")
             partial_file.touch(0o600)
             self._write_parts(
-                convert_to_text(expression), _encode_options(from_id, to_id, allow_unknown_tags), partial_file
+                convert_to_text(expression), _encode_options(from_id, to_id, allow_unknown_tags, today), partial_file
             )
             partial_file.replace(target)
 
@@ -364,14 +373,76 @@ class Client:
             warnings.warn(f"no user was removed from the unknown tags {unknown_tags}", UnknownTagsWarning, stacklevel=2)
         return _count_updates([response])
 
-    def save_tag(self, tag: str, expression: Expression | str, *, allow_unknown_tags: bool = False) -> int:
+    def save_tag(
+        self,
+        tag: str,
+        expression: Expression | str,
+        *,
+        allow_unknown_tags: bool = False,
+        today: date | str | None = None,
+    ) -> int:
         """Store an audience as a tag, replacing its members, and return its size."""
         text = convert_to_text(expression)
         response = self._write(
-            "/v1/tags/save", Kind.BULK_WRITE, tag=tag, expression=text, allow_unknown_tags=allow_unknown_tags
+            "/v1/tags/save",
+            Kind.BULK_WRITE,
+            tag=tag,
+            expression=text,
+            allow_unknown_tags=allow_unknown_tags,
+            today=_encode_date(today),
         )
         _warn_of_empty_tags(response, stacklevel=3)
         return int(response["count"])
+
+    def put_definition(
+        self,
+        name: str,
+        expression: Expression | str,
+        *,
+        description: str | None = None,
+        allow_unknown_tags: bool = False,
+        if_absent: bool = False,
+    ) -> None:
+        """Create or replace a definition. Every later query reads ``@name`` as ``expression``.
+
+        Without ``description``, an existing definition keeps its own. With ``if_absent``, it raises ``ConflictError``.
+        """
+        response = self._write(
+            "/v1/definitions",
+            Kind.BULK_WRITE,
+            name=name,
+            expression=convert_to_text(expression),
+            description=description,
+            allow_unknown_tags=allow_unknown_tags,
+            if_absent=if_absent,
+        )
+        _warn_of_empty_tags(response, stacklevel=3)
+
+    def delete_definition(self, name: str) -> None:
+        """Delete a definition. It raises ``ConflictError`` if another uses it."""
+        self._write("/v1/definitions/delete", Kind.BULK_WRITE, name=name)
+
+    def list_definitions(self, prefix: str = "") -> dict[str, Definition]:
+        """Return every definition that starts with ``prefix``, by name."""
+        query = urlencode({"prefix": _convert_name("prefix", prefix), "timeout_ms": _to_millis(self._timeout)})
+        response = self._send(Request(Kind.SCAN, f"/v1/definitions?{query}", None, self._timeout))
+        return {
+            item["name"]: Definition(
+                item["expression"],
+                item["description"],
+                item["owner"],
+                datetime.fromisoformat(item["updated_at"].replace("Z", "+00:00")),
+            )
+            for item in response["definitions"]
+        }
+
+    def get_time_zone(self) -> str:
+        """Return the time zone of ``{today}``, such as ``UTC``."""
+        return str(self._send(Request(Kind.SCAN, "/v1/time-zone", None, self._timeout))["time_zone"])
+
+    def set_time_zone(self, time_zone: str) -> None:
+        """Set the time zone of ``{today}``, such as ``Europe/Berlin``. It needs the role ``admin``."""
+        self._write("/v1/time-zone", Kind.BULK_WRITE, time_zone=time_zone)
 
     def drop_tag(self, tag: str) -> None:
         """Delete a tag. Its users stay known."""
@@ -484,7 +555,9 @@ class Client:
 
         def fetch_part(part: dict[str, Any]) -> IO[bytes]:
             # Planning has validated the tags of its version. A single stream has no version, and the caller's option.
-            options = _encode_options(part["from_id"], part.get("to_id"), part.get("allow_unknown_tags", True))
+            options = _encode_options(
+                part["from_id"], part.get("to_id"), part.get("allow_unknown_tags", True), part.get("today")
+            )
             options["version"] = plan.get("version")
             body = _encode_body(self._timeout, expression=expression, format="text", end_marker=True, **options)
             timeout = self._timeout * _TRANSFER_TIMEOUT_FACTOR * part.get("range_count", 1)
@@ -516,8 +589,8 @@ class Client:
                 return _encode_body(min(self._write_timeout, rounded, _MAX_REQUEST_SECONDS), **fields)
 
             fields.update(asdict(producer))
-            # A save or drop that times out starts over, so an attempt gets all the time that remains.
-            encoder = encode_attempt if path.startswith("/v1/tags/") else None
+            # A staged commit that times out starts over, so an attempt gets all the time that remains.
+            encoder = encode_attempt if kind is Kind.BULK_WRITE and not path.startswith("/v1/users/") else None
             return self._send(Request(kind, path, encode_attempt(0), self._write_timeout, encode_body=encoder))
 
     def _send(self, request: Request) -> Any:
@@ -583,6 +656,8 @@ def _warn_of_empty_tags(response: Any, stacklevel: int) -> None:
     if unverified_tags := response.get("unverified_tags"):
         message = f"no reachable range knows the tags {unverified_tags}, so they were read as empty"
         warnings.warn(message, UnverifiedTagsWarning, stacklevel=stacklevel)
+    if missing_days := response.get("missing_days"):
+        warnings.warn(MissingDaysWarning(missing_days), stacklevel=stacklevel)
 
 
 def _encode_update(update: Update) -> dict[str, Any]:
@@ -598,8 +673,15 @@ def _encode_update(update: Update) -> dict[str, Any]:
     return {**present, "user_ids": _list_ids(update.user_ids)}
 
 
-def _encode_options(from_id: int, to_id: int | None, allow_unknown_tags: bool) -> dict[str, Any]:
-    return {"from_id": from_id, "to_id": to_id, "allow_unknown_tags": allow_unknown_tags}
+def _encode_options(
+    from_id: int, to_id: int | None, allow_unknown_tags: bool, today: date | str | None
+) -> dict[str, Any]:
+    return {"from_id": from_id, "to_id": to_id, "allow_unknown_tags": allow_unknown_tags, "today": _encode_date(today)}
+
+
+def _encode_date(day: date | str | None) -> str | None:
+    """A ``datetime``, and so a pandas ``Timestamp``, stands for its date."""
+    return None if day is None else str(day.date() if isinstance(day, datetime) else day)
 
 
 def _encode_body(timeout: float, **fields: Any) -> bytes:

@@ -163,6 +163,17 @@ class UnknownUsersWarning(UserWarning):
         )
 
 
+class MissingDaysWarning(UserWarning):
+    """A tag range between two dates has days without a tag. ``tags`` names them."""
+
+    def __init__(self, tags: Sequence[str]) -> None:
+        super().__init__(tags)
+        self.tags = list(tags)
+
+    def __str__(self) -> str:
+        return f"these days have no tag, so they were read as empty: {self.tags}"
+
+
 class UnverifiedTagsWarning(UserWarning):
     """A query read tags as empty that only unreachable ranges might know."""
 

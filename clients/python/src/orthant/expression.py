@@ -80,6 +80,18 @@ class TagRange:
         return f"{_quote_name(self.first)} TO {_quote_name(self.last)}"
 
 
+@dataclass(frozen=True, kw_only=True)
+class _DayRange(TagRange):
+    """``first`` and ``last`` are the text before the two dates."""
+
+    first_offset: int
+    last_offset: int
+
+    def __str__(self) -> str:
+        first_date, last_date = f"{{today{self.first_offset:+d}}}", f"{{today{self.last_offset:+d}}}"
+        return f"{_quote_name(self.first)}{first_date} TO {_quote_name(self.last)}{last_date}"
+
+
 class Quantity:
     """A number per user. Comparing it with a number, as in ``value("age") >= 25``, gives an :class:`Expression`."""
 
@@ -148,6 +160,21 @@ def prefix(text: str) -> Prefix:
 def tag_range(first: str, last: str) -> TagRange:
     """Return a pattern for the tags between two names, inclusive. Runs of digits compare as numbers."""
     return TagRange(first, last)
+
+
+def last_days(prefix: str, day_count: int, *, days_ago: int = 0) -> TagRange:
+    """Return a pattern for the tags of ``prefix`` and an ISO date, over ``day_count`` days up to ``days_ago``.
+
+    The cluster computes the dates for each query, so a definition with this pattern stays current.
+    """
+    if operator.index(day_count) < 1:
+        raise ValueError(f"day_count must be at least 1, but is {day_count}")
+    return _DayRange(prefix, prefix, first_offset=1 - day_count - days_ago, last_offset=-days_ago)
+
+
+def definition(name: str) -> Expression:
+    """Return the users of a definition; see ``Client.put_definition``."""
+    return Expression(f"@{_quote_name(name)}", _Precedence.OPERAND)
 
 
 def sample(from_percent: float, to_percent: float, salt: str) -> Expression:

@@ -4,6 +4,7 @@ from __future__ import annotations
 
 from collections.abc import Iterable
 from dataclasses import dataclass
+from datetime import datetime
 from typing import TYPE_CHECKING, Any, Literal, SupportsFloat, SupportsIndex
 
 if TYPE_CHECKING:
@@ -23,6 +24,16 @@ class Update:
     suppress: bool = False
     values: Iterable[SupportsFloat | str] | None = None
     prefix: str | None = None
+
+
+@dataclass(frozen=True)
+class Definition:
+    """A named expression. ``owner`` is the name of the token that has changed it last."""
+
+    expression: str
+    description: str
+    owner: str
+    updated_at: datetime
 
 
 @dataclass(frozen=True)

@@ -14,16 +14,19 @@ import io.orthant.cli.command.admin.RecoverCommand;
 import io.orthant.cli.command.admin.RestoreCommand;
 import io.orthant.cli.command.admin.ServerCommand;
 import io.orthant.cli.command.admin.SplitCommand;
+import io.orthant.cli.command.admin.TimeZoneCommand;
 import io.orthant.cli.command.admin.TokenCommand;
 import io.orthant.cli.command.bench.BenchCommand;
 import io.orthant.cli.command.query.BreakdownCommand;
 import io.orthant.cli.command.query.CountCommand;
 import io.orthant.cli.command.query.CountsCommand;
+import io.orthant.cli.command.query.DefinitionsCommand;
 import io.orthant.cli.command.query.ExportCommand;
 import io.orthant.cli.command.query.OverlapCommand;
 import io.orthant.cli.command.query.TagsCommand;
 import io.orthant.cli.command.query.UsersCommand;
 import io.orthant.cli.command.support.DurationConverter;
+import io.orthant.cli.command.write.DefineCommand;
 import io.orthant.cli.command.write.DeleteUsersCommand;
 import io.orthant.cli.command.write.DropCommand;
 import io.orthant.cli.command.write.ImportCommand;
@@ -73,10 +76,13 @@ public final class Main {
             ExportCommand.class,
             ImportCommand.class,
             SaveCommand.class,
+            DefineCommand.class,
+            DefinitionsCommand.class,
             DropCommand.class,
             DeleteUsersCommand.class,
             UnsuppressUsersCommand.class,
             RetentionCommand.class,
+            TimeZoneCommand.class,
             ClusterCommand.class,
             ServerCommand.class,
             InitCommand.class,

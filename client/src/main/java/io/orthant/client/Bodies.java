@@ -62,6 +62,9 @@ final class Bodies {
             if (options.allowUnknownTags()) {
                 json.writeBooleanField("allow_unknown_tags", true);
             }
+            if (options.today() != null) {
+                json.writeStringField("today", options.today().toString());
+            }
         });
     }
 

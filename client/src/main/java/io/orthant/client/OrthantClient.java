@@ -6,6 +6,10 @@ import io.orthant.client.api.BreakdownResponse;
 import io.orthant.client.api.ClusterResponse;
 import io.orthant.client.api.CountResponse;
 import io.orthant.client.api.CountsResponse;
+import io.orthant.client.api.DefineRequest;
+import io.orthant.client.api.DefineResponse;
+import io.orthant.client.api.Definition;
+import io.orthant.client.api.DefinitionsResponse;
 import io.orthant.client.api.DeleteResponse;
 import io.orthant.client.api.DropResponse;
 import io.orthant.client.api.ExportFormat;
@@ -27,6 +31,7 @@ import io.orthant.client.api.StreamsResponse;
 import io.orthant.client.api.StringUsersResponse;
 import io.orthant.client.api.TagSelection;
 import io.orthant.client.api.TagsResponse;
+import io.orthant.client.api.TimeZoneResponse;
 import io.orthant.client.api.UnknownUsersResponse;
 import io.orthant.client.api.UnsuppressResponse;
 import io.orthant.client.api.Update;
@@ -36,6 +41,8 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import java.time.LocalDate;
+import java.time.ZoneId;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
@@ -348,22 +355,72 @@ public final class OrthantClient implements AutoCloseable {
     }
 
     public CompletableFuture<Long> saveTagAsync(String tag, String expression, boolean allowUnknownTags) {
-        return Futures.mapResult(sendSave(tag, expression, allowUnknownTags), CountResponse::count);
+        return Futures.mapResult(sendSave(tag, expression, allowUnknownTags, null), CountResponse::count);
     }
 
     /** Like {@link #saveTag}, and also returns the tags that were read as empty. */
     public CountResponse saveTagWithDetails(String tag, String expression, boolean allowUnknownTags) {
-        return await(sendSave(tag, expression, allowUnknownTags));
+        return saveTagWithDetails(tag, expression, allowUnknownTags, null);
     }
 
-    private CompletableFuture<CountResponse> sendSave(String tag, String expression, boolean allowUnknownTags) {
+    /** {@code today} is as in {@link QueryOptions}. */
+    public CountResponse saveTagWithDetails(
+            String tag, String expression, boolean allowUnknownTags, @Nullable LocalDate today) {
+        return await(sendSave(tag, expression, allowUnknownTags, today));
+    }
+
+    private CompletableFuture<CountResponse> sendSave(
+            String tag, String expression, boolean allowUnknownTags, @Nullable LocalDate today) {
         return Futures.mapResult(
                 sendWrite("/v1/tags/save", RequestKind.BULK_WRITE, json -> {
                     json.writeStringField("tag", tag);
                     json.writeStringField("expression", expression);
                     json.writeBooleanField("allow_unknown_tags", allowUnknownTags);
+                    if (today != null) {
+                        json.writeStringField("today", today.toString());
+                    }
                 }),
                 Bodies::parseCount);
+    }
+
+    /** Creates or replaces a definition. Every query that begins afterwards reads {@code @name} as {@code expression}. */
+    public DefineResponse putDefinition(String name, String expression) {
+        return putDefinition(new DefineRequest(name, expression));
+    }
+
+    public DefineResponse putDefinition(DefineRequest request) {
+        return Bodies.parse(
+                await(sendWrite("/v1/definitions", RequestKind.BULK_WRITE, json -> {
+                    json.writeStringField("name", request.name());
+                    json.writeStringField("expression", request.expression());
+                    json.writeStringField("description", request.description());
+                    json.writeBooleanField("allow_unknown_tags", request.allowUnknownTags());
+                    json.writeBooleanField("if_absent", request.ifAbsent());
+                })),
+                DefineResponse.class);
+    }
+
+    /** Fails with {@code conflict} if another definition uses it, and with {@code not_found} if it does not exist. */
+    public void deleteDefinition(String name) {
+        await(sendWrite("/v1/definitions/delete", RequestKind.BULK_WRITE, json -> json.writeStringField("name", name)));
+    }
+
+    /** Returns the definitions whose names start with {@code prefix}, sorted by name. */
+    public List<Definition> listDefinitions(String prefix) {
+        String target =
+                Bodies.encodeTarget("/v1/definitions", "prefix", prefix, "timeout_ms", options.queryTimeout.toMillis());
+        return get(target, DefinitionsResponse.class).definitions();
+    }
+
+    /** Returns the time zone of <code>{today}</code>, and the date there. */
+    public TimeZoneResponse getTimeZone() {
+        return get("/v1/time-zone", TimeZoneResponse.class);
+    }
+
+    /** It needs the role admin. */
+    public void setTimeZone(ZoneId timeZone) {
+        await(sendWrite(
+                "/v1/time-zone", RequestKind.BULK_WRITE, json -> json.writeStringField("time_zone", timeZone.getId())));
     }
 
     public void dropTag(String tag) {
@@ -549,8 +606,8 @@ public final class OrthantClient implements AutoCloseable {
             json.writeNumberField("sequence", sequence);
             fields.writeFields(json);
         };
-        if (path.startsWith("/v1/tags/")) {
-            // A save or drop that times out starts over, so an attempt gets all the time that remains.
+        if (kind == RequestKind.BULK_WRITE && !path.startsWith("/v1/users/")) {
+            // A staged commit that times out starts over, so an attempt gets all the time that remains.
             Function<Duration, byte[]> encoder = remaining -> Bodies.encodeObject(roundUpTimeout(remaining), allFields);
             // Encoded once here, so that invalid arguments fail in the caller's thread.
             byte[] body = encoder.apply(options.writeTimeout);

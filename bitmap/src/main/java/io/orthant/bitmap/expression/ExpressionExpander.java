@@ -13,7 +13,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Rewrites the expressions of one request into text that {@link ExpressionParser} reads. {@code @NAME} becomes the definition's
- * expression in parentheses, and <code>{today-N}</code> becomes an ISO date. Text in quotes stays as it is. The position of an error
+ * expression in parentheses, and <code>{today-N}</code> becomes an ISO date. Text in quotes stays as it is, and a date
+ * right after it becomes the end of that name. The position of an error
  * refers to the text before the expansion.
  */
 public final class ExpressionExpander {
@@ -106,10 +107,15 @@ public final class ExpressionExpander {
         for (int index = 0; index < text.length(); ) {
             char character = text.charAt(index);
             if (character == '@' || character == '{') {
+                boolean followsQuotedName = index > copiedLength && Lexer.isQuote(text.charAt(index - 1));
                 output.append(text, copiedLength, index);
                 int outputStart = output.length();
                 copiedLength =
                         character == '@' ? appendDefinition(text, index, output) : appendDate(text, index, output);
+                if (character == '{' && followsQuotedName) {
+                    // Moves the closing quote behind the date.
+                    output.append(text.charAt(index - 1)).deleteCharAt(outputStart - 1);
+                }
                 substitutions.add(new Substitution(index, copiedLength, outputStart, output.length()));
                 index = copiedLength;
             } else {

@@ -28,6 +28,7 @@ class ExpressionExpanderTest {
             @"high value" OR @“high value” | (NOT (a OR b)) OR (NOT (a OR b))
             @recent                        | (ANY(d:2028-02-29 TO d:2028-03-01))
             a:{TODAY - 366}:b OR {today+1} | a:2027-03-01:b OR 2028-03-02
+            "a b:"{today-1} OR ANY('c'{today}*) | "a b:2028-02-29" OR ANY('c2028-03-01'*)
             ANY(d:{today}*)                | ANY(d:2028-03-01*)
             "\\"@either" OR d:{today}       | "\\"@either" OR d:2028-03-01
             """)

@@ -14,10 +14,12 @@ import io.orthant.server.backup.BackupMessages.VerifyTask;
 import io.orthant.server.backup.BackupMessages.WriteTask;
 import io.orthant.server.backup.Manifest.FileEntry;
 import io.orthant.server.codec.Checksums;
+import io.orthant.server.coordinator.definitions.DefinitionCoordinator;
 import io.orthant.server.coordinator.read.QueryCoordinator;
 import io.orthant.server.coordinator.read.context.ReadOptions;
 import io.orthant.server.coordinator.read.context.ReadVersion;
 import io.orthant.server.coordinator.read.export.PinnedRange;
+import io.orthant.server.coordinator.retention.RetentionRules;
 import io.orthant.server.coordinator.write.WriteCoordinator;
 import io.orthant.server.placement.cluster.ClusterAdmin;
 import io.orthant.server.placement.cluster.ClusterView;
@@ -80,6 +82,7 @@ public final class BackupCoordinator {
     private final TaskClient tasks;
     private final BackupWorker worker;
     private final RestoreProtocol restores;
+    private final SettingsBackup settings;
 
     /** @param backupDirectory the only directory that is accessed; null disables backups */
     public BackupCoordinator(
@@ -89,6 +92,7 @@ public final class BackupCoordinator {
             ClusterAdmin admin,
             QueryCoordinator queries,
             WriteCoordinator writes,
+            DefinitionCoordinator definitions,
             @Nullable Path backupDirectory) {
         this.environment = environment;
         this.view = view;
@@ -98,6 +102,7 @@ public final class BackupCoordinator {
         tasks = new TaskClient(environment, transport);
         worker = new BackupWorker(environment, transport, view, queries, writes, admin, backupDirectory);
         restores = new RestoreProtocol(environment, queries, writes, STEP_TIMEOUT);
+        settings = new SettingsBackup(definitions, new RetentionRules(view, admin), writes, STEP_TIMEOUT);
     }
 
     /** Registers the message handlers. Only the event loop may call it. */
@@ -123,7 +128,13 @@ public final class BackupCoordinator {
                 AtomicReference<@Nullable ReadVersion> version = new AtomicReference<>();
                 List<FileEntry> files = runRounds(name, new HashSet<>(), interval -> assignWrites(interval, version));
                 Manifest manifest = new Manifest(
-                        Manifest.FORMAT_VERSION, UUID.randomUUID().toString(), createdAt, view.getIdType(), files);
+                        Manifest.FORMAT_VERSION,
+                        UUID.randomUUID().toString(),
+                        createdAt,
+                        view.getIdType(),
+                        files,
+                        settings.readCatalog(),
+                        settings.readRules());
                 manifest.checkTiling();
                 for (FileEntry file : files) {
                     // Also proves that each node wrote to the directory that this node sees.
@@ -162,6 +173,7 @@ public final class BackupCoordinator {
                         + manifest.idType().getWireName());
             }
             restores.restoreBackup(new StoredBackup(name, manifest), options).join();
+            settings.restoreRules(manifest.retentionRules());
             return manifest.createSummary(name);
         });
     }
@@ -356,6 +368,9 @@ public final class BackupCoordinator {
             return runOnOwnThread(() -> {
                 splitForUsers(manifest);
                 processFiles(name, manifest, failedNodeIds, file -> new RestoreTask(file, epoch));
+                if (manifest.catalog() != null) {
+                    settings.loadCatalog(manifest.catalog(), epoch);
+                }
                 ContentCounts restored = countContent();
                 if (!restored.equals(manifest.sumCounts())) {
                     throw new OrthantException(

@@ -7,6 +7,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.orthant.bitmap.IdInterval;
 import io.orthant.client.api.IdType;
 import io.orthant.client.api.Json;
+import io.orthant.client.api.RetentionRule;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -16,10 +17,21 @@ import org.jspecify.annotations.Nullable;
  * The table of contents of a complete backup.
  *
  * @param files in ascending order; their intervals tile the ID space
+ * @param catalog null if the cluster never had a definition or a time zone
  */
-public record Manifest(int formatVersion, String backupId, String createdAt, IdType idType, List<FileEntry> files) {
-    /** Version 1 has no {@code id_type}, and integer IDs. The files of versions 1 and 2 have no stream positions. */
-    static final int FORMAT_VERSION = 3;
+public record Manifest(
+        int formatVersion,
+        String backupId,
+        String createdAt,
+        IdType idType,
+        List<FileEntry> files,
+        @JsonInclude(JsonInclude.Include.ALWAYS) @Nullable CatalogCopy catalog,
+        List<RetentionRule> retentionRules) {
+    /**
+     * Version 1 has no {@code id_type}, and integer IDs. The files of versions 1 and 2 have no stream positions.
+     * Versions 1 to 3 have no catalog and no retention rules.
+     */
+    static final int FORMAT_VERSION = 4;
 
     /**
      * One version of one range.
@@ -50,11 +62,17 @@ public record Manifest(int formatVersion, String backupId, String createdAt, IdT
             throw new IOException("the manifest has format_version " + tree.get("format_version")
                     + ", and this release reads 1 to " + FORMAT_VERSION);
         }
+        if (version < 4) {
+            ((ObjectNode) tree).putNull("catalog").putArray("retention_rules");
+        }
         Manifest manifest = Json.MAPPER
                 .readerFor(Manifest.class)
                 .with(DeserializationFeature.FAIL_ON_MISSING_CREATOR_PROPERTIES)
                 .readValue(tree);
         manifest.checkTiling();
+        if (manifest.catalog != null) {
+            manifest.catalog.checkContent();
+        }
         return manifest;
     }
 

@@ -19,6 +19,7 @@ import io.orthant.server.coordinator.retention.RetentionRules;
 import io.orthant.server.http.endpoint.BackupEndpoints;
 import io.orthant.server.http.endpoint.ClusterEndpoints;
 import io.orthant.server.http.endpoint.ConsoleEndpoints;
+import io.orthant.server.http.endpoint.DefinitionEndpoints;
 import io.orthant.server.http.endpoint.MonitoringEndpoints;
 import io.orthant.server.http.endpoint.QueryEndpoints;
 import io.orthant.server.http.endpoint.RecoveryEndpoints;
@@ -117,11 +118,15 @@ public final class HttpServer implements AutoCloseable {
     /** Returns everything that a node serves. */
     public static List<Endpoint> listEndpoints(NodeServices services, PrometheusMeterRegistry metrics) {
         return Stream.of(
-                        new QueryEndpoints(services.queries(), services.writes(), services.view()).listEndpoints(),
+                        new DefinitionEndpoints(services.definitions()).listEndpoints(),
+                        new QueryEndpoints(
+                                        services.queries(), services.definitions(), services.writes(), services.view())
+                                .listEndpoints(),
                         new WriteEndpoints(
                                         services.view(),
                                         services.writes(),
                                         services.tagOperations(),
+                                        services.definitions(),
                                         services.importer())
                                 .listEndpoints(),
                         new ClusterEndpoints(services.view(), services.admin()).listEndpoints(),

@@ -1,6 +1,7 @@
 package io.orthant.server.http;
 
 import io.orthant.server.backup.BackupCoordinator;
+import io.orthant.server.coordinator.definitions.DefinitionCoordinator;
 import io.orthant.server.coordinator.read.QueryCoordinator;
 import io.orthant.server.coordinator.tags.TagCoordinator;
 import io.orthant.server.coordinator.write.WriteCoordinator;
@@ -19,6 +20,7 @@ public record NodeServices(
         QueryCoordinator queries,
         WriteCoordinator writes,
         TagCoordinator tagOperations,
+        DefinitionCoordinator definitions,
         Importer importer,
         BackupCoordinator backups,
         RecoveryCoordinator recovery,

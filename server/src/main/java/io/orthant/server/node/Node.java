@@ -234,6 +234,7 @@ public final class Node implements AutoCloseable {
                 core.getAdmin(),
                 core.getQueries(),
                 core.getWrites(),
+                core.getDefinitions(),
                 options.backupDirectory());
         addResource(() -> {
             if (isReopening) {
@@ -267,6 +268,7 @@ public final class Node implements AutoCloseable {
                         core.getQueries(),
                         core.getWrites(),
                         core.getTagOperations(),
+                        core.getDefinitions(),
                         importer,
                         backups,
                         core.getRecovery(),

@@ -51,6 +51,13 @@ class BackupDirectoryTest {
         directory.createDirectory();
         directory.createFile(fileName).close();
         FileEntry file = new FileEntry(fileName, 0, null, 0, "", new ContentCounts(0, 0, 0));
-        return new Manifest(Manifest.FORMAT_VERSION, fileName, "2027-01-01T00:00:00Z", IdType.INTEGER, List.of(file));
+        return new Manifest(
+                Manifest.FORMAT_VERSION,
+                fileName,
+                "2027-01-01T00:00:00Z",
+                IdType.INTEGER,
+                List.of(file),
+                null,
+                List.of());
     }
 }

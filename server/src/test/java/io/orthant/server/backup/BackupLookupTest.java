@@ -42,8 +42,8 @@ class BackupLookupTest {
                 List.of(new NodeInfo("n2", "n2:7701", "http://n2", "", NodeState.UP, 1, Release.CURRENT));
         ClusterView view = (ClusterView) Proxy.newProxyInstance(
                 getClass().getClassLoader(), new Class<?>[] {ClusterView.class}, (_, _, _) -> nodes);
-        BackupCoordinator coordinator =
-                new BackupCoordinator(process.getEnvironment(), process.getTransport(), view, null, null, null, null);
+        BackupCoordinator coordinator = new BackupCoordinator(
+                process.getEnvironment(), process.getTransport(), view, null, null, null, null, null);
         coordinator.start();
         Method check =
                 BackupCoordinator.class.getDeclaredMethod("checkDirectoryIsShared", String.class, FileEntry.class);

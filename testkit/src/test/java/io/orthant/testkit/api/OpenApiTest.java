@@ -85,6 +85,7 @@ class OpenApiTest {
                 core.getAdmin(),
                 core.getQueries(),
                 core.getWrites(),
+                core.getDefinitions(),
                 null);
         return HttpServer.listEndpoints(
                 new NodeServices(
@@ -94,6 +95,7 @@ class OpenApiTest {
                         core.getQueries(),
                         core.getWrites(),
                         core.getTagOperations(),
+                        core.getDefinitions(),
                         null,
                         backups,
                         core.getRecovery(),

@@ -60,7 +60,9 @@ class SecurityTest {
                 .withOptions(LocalClusterOptions::withSecurity)
                 .start();
         securityDirectory = cluster.getLauncher().getSecurityDirectory();
-        http = HttpClient.newBuilder().sslContext(createContext(null)).build();
+        http = HttpClient.newBuilder()
+                .sslContext(createContext(securityDirectory, null))
+                .build();
         admin = new ApiClient(
                 http,
                 cluster.getUrl("n1"),
@@ -374,7 +376,8 @@ class SecurityTest {
     /** Sends a POST request without the last {@code missingByteCount} bytes of its body. */
     private static Socket startRequest(String token, String target, String bodyStart, int missingByteCount)
             throws IOException {
-        Socket socket = createContext(null).getSocketFactory().createSocket();
+        Socket socket =
+                createContext(securityDirectory, null).getSocketFactory().createSocket();
         socket.setReceiveBufferSize(64 << 10);
         socket.setSoTimeout((int) TIMEOUT.toMillis());
         socket.connect(new InetSocketAddress(
@@ -389,8 +392,9 @@ class SecurityTest {
     /** In TLS 1.3 a refusal is an alert at the first read. An accepted peer that stays silent is closed normally. */
     private static void connectToNodePort(@Nullable Path hostDirectory) throws IOException {
         URI address = URI.create("//" + cluster.getLauncher().getNode("n1").nodeAddress());
-        try (Socket socket =
-                createContext(hostDirectory).getSocketFactory().createSocket(address.getHost(), address.getPort())) {
+        try (Socket socket = createContext(securityDirectory, hostDirectory)
+                .getSocketFactory()
+                .createSocket(address.getHost(), address.getPort())) {
             socket.setSoTimeout((int) TIMEOUT.toMillis());
             socket.getInputStream().readAllBytes();
         } catch (SocketTimeoutException e) {
@@ -398,7 +402,7 @@ class SecurityTest {
         }
     }
 
-    private static SSLContext createContext(@Nullable Path hostDirectory) throws IOException {
+    static SSLContext createContext(Path securityDirectory, @Nullable Path hostDirectory) throws IOException {
         SslContextBuilder builder = SslContextBuilder.forClient()
                 .sslProvider(SslProvider.JDK)
                 .trustManager(securityDirectory.resolve("ca.pem").toFile());

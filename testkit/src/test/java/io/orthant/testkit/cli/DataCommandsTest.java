@@ -71,6 +71,35 @@ class DataCommandsTest {
     }
 
     @Test
+    void definesAudiencesAndWarnsOfMissingDays() throws IOException {
+        cluster.getClient().update(List.of(Update.add("seen:2027-02-26", 1), Update.add("seen:2027-03-02", 2)));
+        shell.runOrthant(
+                "define",
+                "@seen",
+                "ANY(seen:{today-5}\n  TO seen:{today})",
+                "--description",
+                "=six days",
+                "--allow-unknown-tags");
+        shell.runOrthant("time-zone", "Europe/Berlin");
+
+        assertThat(shell.tryOrthant("count", "@seen", "--today", "2027-03-03"))
+                .isEqualTo(new Shell.Result(
+                        0,
+                        "2\n",
+                        "orthant: warning: 4 days have no tag: seen:2027-02-27 TO seen:2027-03-01, seen:2027-03-03\n"));
+        assertThat(shell.runOrthant("export", "@seen", "--today", "2027-03-01")).isEqualTo("1\n");
+        assertThat(shell.runOrthant("save", "seen-then", "@seen", "--today", "2027-03-07"))
+                .isEqualTo("1\n");
+        assertThat(shell.runOrthant("time-zone")).isEqualTo("Europe/Berlin\n");
+        assertThat(shell.runOrthant("definitions"))
+                .startsWith("name,owner,updated_at,description,expression\nseen,anonymous,")
+                .endsWith("Z,'=six days,ANY(seen:{today-5} TO seen:{today})\n");
+        assertThat(shell.tryOrthant("define", "seen").exitCode()).isEqualTo(2);
+        shell.runOrthant("define", "seen", "--delete");
+        assertThat(shell.tryOrthant("count", "@seen").errors()).contains("unknown definition");
+    }
+
+    @Test
     void printsQueryResults() throws IOException {
         assertThat(shell.runOrthant("count", "q:a AND NOT q:b")).isEqualTo("3\n");
         assertThat(shell.runOrthant(

@@ -7,7 +7,10 @@ import io.orthant.cli.cluster.LocalCluster;
 import io.orthant.cli.cluster.LocalClusterOptions;
 import io.orthant.client.OrthantClient;
 import io.orthant.client.OrthantException;
+import io.orthant.client.api.DefineRequest;
+import io.orthant.client.api.Definition;
 import io.orthant.client.api.ImportFormat;
+import io.orthant.client.api.RetentionRule;
 import io.orthant.client.api.TagCount;
 import io.orthant.client.api.Update;
 import io.orthant.server.backup.BackupSummary;
@@ -16,6 +19,7 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -42,10 +46,15 @@ class BackupTest {
     void restoresIntoAClusterOfAnotherSize() throws IOException {
         List<Long> expectedCounts;
         List<TagCount> expectedTags;
+        List<Definition> expectedDefinitions;
         long liveCount = 0;
         try (LocalCluster source = startCluster("source", 3);
                 OrthantClient client = source.createClientBuilder().build()) {
             loadData(client);
+            client.putDefinition(new DefineRequest("naïve name", "dense AND NOT sparse").withDescription("two\nlines"));
+            client.setTimeZone(ZoneId.of("Asia/Tokyo"));
+            client.getAdmin().setRetention("day:", Duration.ofDays(90));
+            expectedDefinitions = client.listDefinitions("");
             expectedCounts = countAll(client);
             expectedTags = client.listTags("tag-", null, 10_000).tags();
             // The backup must not depend on this node, nor on a pause in the writes.
@@ -83,6 +92,12 @@ class BackupTest {
 
             assertThat(countAll(client)).isEqualTo(expectedCounts);
             assertThat(client.listTags("tag-", null, 10_000).tags()).isEqualTo(expectedTags);
+            assertThat(client.listDefinitions("")).hasSize(1).isEqualTo(expectedDefinitions);
+            assertThat(client.count("@'naïve name'")).isEqualTo(client.count("dense AND NOT sparse"));
+            assertThat(client.getTimeZone().timeZone()).isEqualTo("Asia/Tokyo");
+            assertThat(client.getAdmin().listRetentionRules())
+                    .containsExactly(
+                            new RetentionRule("day:", Duration.ofDays(90).toSeconds()));
             assertThat(client.count("live")).isBetween(1L, liveCount);
             client.update(List.of(Update.add("reloaded", SUPPRESSED_IDS), Update.add("reloaded", 899_999)));
             assertThat(client.count("reloaded")).isOne();

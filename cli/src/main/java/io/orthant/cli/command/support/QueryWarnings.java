@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /** Warns on standard error of what a query has read as empty. */
 public final class QueryWarnings {
@@ -14,17 +15,27 @@ public final class QueryWarnings {
     private QueryWarnings() {}
 
     public static void printWarnings(QueryResponse response) {
-        listWarnings(response).forEach(warning -> System.err.println("orthant: warning: " + warning));
+        printWarnings(findEmptyTags(response), response.missingDays());
+    }
+
+    public static void printWarnings(@Nullable List<String> emptyTags, @Nullable List<String> missingDays) {
+        listWarnings(emptyTags, missingDays).forEach(warning -> System.err.println("orthant: warning: " + warning));
     }
 
     public static List<String> listWarnings(QueryResponse response) {
+        return listWarnings(findEmptyTags(response), response.missingDays());
+    }
+
+    /** A response has at most one of the two lists. */
+    private static @Nullable List<String> findEmptyTags(QueryResponse response) {
+        return response.unknownTags() == null ? response.unverifiedTags() : response.unknownTags();
+    }
+
+    private static List<String> listWarnings(@Nullable List<String> tags, @Nullable List<String> days) {
         List<String> warnings = new ArrayList<>();
-        // A response has at most one of these two lists.
-        List<String> tags = response.unknownTags() == null ? response.unverifiedTags() : response.unknownTags();
         if (tags != null && !tags.isEmpty()) {
             warnings.add("no reachable range knows these tags, so they were read as empty: " + String.join(", ", tags));
         }
-        List<String> days = response.missingDays();
         if (days != null) {
             warnings.add(days.size() + (days.size() == 1 ? " day has" : " days have") + " no tag: " + formatDays(days));
         }

@@ -44,7 +44,7 @@ public final class RetentionRules {
     }
 
     /** Returns the rules as this node last heard of them, sorted by prefix. */
-    List<RetentionRule> listKnownRules() {
+    public List<RetentionRule> listKnownRules() {
         return view.getMetadata().entrySet().stream()
                 .filter(entry -> entry.getKey().startsWith(KEY_PREFIX))
                 .map(entry -> new RetentionRule(

@@ -13,9 +13,10 @@ import io.orthant.client.OrthantException;
 import io.orthant.client.api.ExportFormat;
 import io.orthant.client.api.IdType;
 import io.orthant.client.api.TagSelection;
+import io.orthant.server.coordinator.definitions.DefinitionCoordinator;
+import io.orthant.server.coordinator.definitions.Expansion;
 import io.orthant.server.coordinator.read.QueryCoordinator;
 import io.orthant.server.coordinator.read.context.ReadOptions;
-import io.orthant.server.coordinator.read.context.ReadVersion;
 import io.orthant.server.coordinator.read.export.ExportPlan;
 import io.orthant.server.coordinator.write.WriteCoordinator;
 import io.orthant.server.http.exchange.Endpoint;
@@ -38,6 +39,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -45,7 +47,7 @@ import org.jspecify.annotations.Nullable;
 public final class QueryEndpoints {
     /** Starts a query, which is cancelled if the client disconnects. */
     private interface Query {
-        CompletableFuture<?> start(Parameters parameters, ReadOptions options);
+        CompletableFuture<?> start(Parameters parameters, Expansion expansion);
     }
 
     private record PlanResponse(
@@ -81,12 +83,15 @@ public final class QueryEndpoints {
     private static final Field<Boolean> END_MARKER = Field.ofBoolean("end_marker");
 
     private final QueryCoordinator queries;
+    private final DefinitionCoordinator definitions;
     private final WriteCoordinator writes;
     private final ClusterView view;
 
-    public QueryEndpoints(QueryCoordinator queries, WriteCoordinator writes, ClusterView view) {
+    public QueryEndpoints(
+            QueryCoordinator queries, DefinitionCoordinator definitions, WriteCoordinator writes, ClusterView view) {
         this.writes = writes;
         this.queries = queries;
+        this.definitions = definitions;
         this.view = view;
     }
 
@@ -95,17 +100,17 @@ public final class QueryEndpoints {
                 createAggregate(
                         "/count",
                         Execution.INLINE,
-                        (parameters, options) -> queries.count(parameters.require(EXPRESSION), options),
+                        (_, expansion) -> queries.count(expansion.getExpression(), expansion.options()),
                         EXPRESSION),
                 createAggregate(
                         "/counts",
                         Execution.INLINE,
-                        (parameters, options) -> queries.countAll(parameters.require(EXPRESSIONS), options),
+                        (_, expansion) -> queries.countAll(expansion.expressions(), expansion.options()),
                         EXPRESSIONS),
                 createAggregate(
                         "/overlap",
                         Execution.BLOCKING,
-                        (parameters, options) -> queries.computeOverlap(parameters.require(EXPRESSIONS), options),
+                        (_, expansion) -> queries.computeOverlap(expansion.expressions(), expansion.options()),
                         EXPRESSIONS),
                 createAggregate(
                         "/breakdown",
@@ -121,7 +126,9 @@ public final class QueryEndpoints {
                         Input.QUERY_STRING,
                         addQueryFields(PREFIX, Fields.FROM_TAG, LIMIT),
                         Execution.BLOCKING,
-                        toHandler(this::listTags)),
+                        request -> runInAllowedInterval(
+                                request,
+                                options -> request.cancelOnDisconnect(listTags(request.getParameters(), options)))),
                 createExport("/users", this::listUsers, EXPRESSION, LIMIT),
                 createExport(
                         "/export", this::exportUsers, EXPRESSION, Fields.EXPORT_FORMAT, END_MARKER, Fields.VERSION),
@@ -135,7 +142,19 @@ public final class QueryEndpoints {
     }
 
     private Endpoint createAggregate(String path, Execution execution, Query query, Field<?>... fields) {
-        return Endpoint.ofApi(path, Role.COUNT, Input.JSON, addQueryFields(fields), execution, toHandler(query));
+        return Endpoint.ofApi(
+                path,
+                Role.COUNT,
+                Input.JSON,
+                addQueryFields(fields),
+                execution,
+                request -> runInAllowedInterval(
+                        request,
+                        options -> new RequestExpander(definitions, request)
+                                .runQuery(
+                                        options,
+                                        expansion -> request.cancelOnDisconnect(
+                                                query.start(request.getParameters(), expansion)))));
     }
 
     private static Endpoint createExport(String path, Endpoint.Handler handler, Field<?>... fields) {
@@ -145,27 +164,24 @@ public final class QueryEndpoints {
     private static List<Field<?>> addQueryFields(Field<?>... fields) {
         List<Field<?>> allFields = new ArrayList<>(List.of(fields));
         allFields.addAll(List.of(Fields.FROM_ID, Fields.LAST_ID, Fields.ALLOW_UNKNOWN_TAGS));
+        if (allFields.contains(EXPRESSION) || allFields.contains(EXPRESSIONS)) {
+            allFields.add(Fields.TODAY);
+        }
         return allFields;
     }
 
-    private Endpoint.Handler toHandler(Query query) {
-        return request -> {
-            ReadOptions options = getReadOptions(request);
-            boolean mayReadIds = Objects.requireNonNull(request.getPrincipal()).hasRole(Role.EXPORT);
-            if (!mayReadIds) {
-                Parameters parameters = request.getParameters();
-                SampleRestriction.checkExpressions(
-                        parameters.getOrDefault(EXPRESSIONS, List.of(parameters.getOrDefault(EXPRESSION, ""))));
-            }
-            if (mayReadIds || options.interval().equals(IdInterval.ALL)) {
-                return request.cancelOnDisconnect(query.start(request.getParameters(), options));
-            }
-            // Asynchronous, because parsing must stay off the node's event loop.
-            return writes.listRangeFirstIds().thenComposeAsync(firstIds -> {
-                requireRangeBounds(options.interval(), firstIds);
-                return request.cancelOnDisconnect(query.start(request.getParameters(), options));
-            });
-        };
+    private CompletableFuture<?> runInAllowedInterval(
+            Request request, Function<ReadOptions, CompletableFuture<?>> query) {
+        ReadOptions options = getReadOptions(request);
+        if (Objects.requireNonNull(request.getPrincipal()).hasRole(Role.EXPORT)
+                || options.interval().equals(IdInterval.ALL)) {
+            return query.apply(options);
+        }
+        // Asynchronous, because parsing must stay off the node's event loop.
+        return writes.listRangeFirstIds().thenComposeAsync(firstIds -> {
+            requireRangeBounds(options.interval(), firstIds);
+            return query.apply(options);
+        });
     }
 
     /** Two counts whose bounds differ by one user reveal that user's tags, and a sparse ID is alone in its chunk. */
@@ -190,13 +206,13 @@ public final class QueryEndpoints {
                 .withClientId(request.getClientId());
     }
 
-    private CompletableFuture<?> computeBreakdown(Parameters parameters, ReadOptions options) {
+    private CompletableFuture<?> computeBreakdown(Parameters parameters, Expansion expansion) {
         TagSelection selection =
                 new TagSelection(parameters.find(PREFIX), parameters.find(Fields.TAGS), parameters.find(Fields.TOP));
         if (selection.prefix() != null && selection.tags() != null) {
             throw Parameters.createError("give either \"prefix\" or \"tags\", not both");
         }
-        return queries.computeBreakdown(parameters.require(EXPRESSION), selection, options);
+        return queries.computeBreakdown(expansion.getExpression(), selection, expansion.options());
     }
 
     private CompletableFuture<?> listTags(Parameters parameters, ReadOptions options) {
@@ -208,9 +224,14 @@ public final class QueryEndpoints {
     }
 
     private CompletableFuture<?> listUsers(Request request) {
-        String expression = request.getParameters().require(EXPRESSION);
+        return new RequestExpander(definitions, request)
+                .runAfterExpansion(
+                        getReadOptions(request),
+                        expansion -> readUserPage(request, expansion.getExpression(), expansion.options()));
+    }
+
+    private CompletableFuture<?> readUserPage(Request request, String expression, ReadOptions options) {
         int limit = request.getParameters().getOrDefault(LIMIT, DEFAULT_PAGE_SIZE);
-        ReadOptions options = getReadOptions(request);
         if (view.getIdType() == IdType.STRING) {
             return request.cancelOnDisconnect(queries.listStringUsers(
                     expression,
@@ -237,16 +258,23 @@ public final class QueryEndpoints {
         // truncation.
         boolean needsLength =
                 !hasEndMarker || request.getHead().protocolVersion().equals(HttpVersion.HTTP_1_0);
-        String version = request.getParameters().find(Fields.VERSION);
-        ReadOptions options =
-                getReadOptions(request).withVersion(version == null ? null : ReadVersion.parseText(version));
+        String versionText = request.getParameters().find(Fields.VERSION);
+        PlanVersion version = versionText == null ? null : PlanVersion.parseText(versionText);
+        ReadOptions options = getReadOptions(request).withVersion(version == null ? null : version.tags());
         String contentType = format == ExportFormat.TEXT ? "text/plain; charset=utf-8" : "application/octet-stream";
-        return request.cancelOnDisconnect(
-                        queries.openExport(request.getParameters().require(EXPRESSION), format, needsLength, options))
-                .thenApply(stream -> new Response.Streamed(
-                        contentType,
-                        toUnverifiedTagsHeader(stream.getUnverifiedTags()),
-                        hasEndMarker ? new EndMarkedExport(stream) : stream));
+        return new RequestExpander(definitions, request, version == null ? null : version.today())
+                .runAfterExpansion(options, expansion -> {
+                    if (version != null) {
+                        version.requireExpansion(expansion);
+                    }
+                    // The timeout of an export applies to each range anew.
+                    return request.cancelOnDisconnect(
+                                    queries.openExport(expansion.getExpression(), format, needsLength, options))
+                            .thenApply(stream -> new Response.Streamed(
+                                    contentType,
+                                    toUnverifiedTagsHeader(stream.getUnverifiedTags()),
+                                    hasEndMarker ? new EndMarkedExport(stream) : stream));
+                });
     }
 
     private static Map<String, String> toUnverifiedTagsHeader(List<String> tags) {
@@ -257,12 +285,17 @@ public final class QueryEndpoints {
     }
 
     private CompletableFuture<?> planExport(Request request) {
-        return request.cancelOnDisconnect(
-                        queries.planExport(request.getParameters().require(EXPRESSION), getReadOptions(request)))
-                .thenApply(this::toPlanResponse);
+        String text = request.getParameters().require(EXPRESSION);
+        return new RequestExpander(definitions, request)
+                .runAfterExpansion(
+                        getReadOptions(request),
+                        expansion -> request.cancelOnDisconnect(
+                                        queries.planExport(expansion.getExpression(), expansion.options()))
+                                .thenApply(
+                                        plan -> toPlanResponse(plan, PlanVersion.of(plan.version(), text, expansion))));
     }
 
-    private PlanResponse toPlanResponse(ExportPlan plan) {
+    private PlanResponse toPlanResponse(ExportPlan plan, PlanVersion version) {
         Map<String, String> urlsByNodeId =
                 view.getNodes().stream().collect(Collectors.toMap(NodeInfo::nodeId, NodeInfo::httpUrl));
         List<PlanPart> parts = plan.parts().stream()
@@ -277,7 +310,7 @@ public final class QueryEndpoints {
                 .toList();
         return new PlanResponse(
                 plan.count(),
-                plan.version().toText(),
+                version.toText(),
                 parts,
                 view.getIdType(),
                 plan.unverifiedTags().isEmpty() ? null : plan.unverifiedTags(),

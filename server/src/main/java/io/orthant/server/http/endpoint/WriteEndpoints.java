@@ -16,6 +16,7 @@ import io.orthant.client.api.UnknownUsersResponse;
 import io.orthant.client.api.UnsuppressResponse;
 import io.orthant.client.api.UpdateResponse;
 import io.orthant.client.api.UserMatches;
+import io.orthant.server.coordinator.definitions.DefinitionCoordinator;
 import io.orthant.server.coordinator.tags.TagCoordinator;
 import io.orthant.server.coordinator.write.WriteCoordinator;
 import io.orthant.server.coordinator.write.protocol.TagScope;
@@ -54,14 +55,21 @@ public final class WriteEndpoints {
 
     private final WriteCoordinator writes;
     private final TagCoordinator tagOperations;
+    private final DefinitionCoordinator definitions;
     private final Importer importer;
     private final Supplier<IdScheme> idScheme;
     private final Field<Updates> updatesField;
     private final Field<IdSet> userIdsField;
 
-    public WriteEndpoints(ClusterView view, WriteCoordinator writes, TagCoordinator tagOperations, Importer importer) {
+    public WriteEndpoints(
+            ClusterView view,
+            WriteCoordinator writes,
+            TagCoordinator tagOperations,
+            DefinitionCoordinator definitions,
+            Importer importer) {
         this.writes = writes;
         this.tagOperations = tagOperations;
+        this.definitions = definitions;
         this.importer = importer;
         idScheme = () -> IdScheme.of(view.getIdType());
         updatesField = Fields.createUpdates(idScheme);
@@ -104,6 +112,7 @@ public final class WriteEndpoints {
                         Fields.TAG,
                         Fields.EXPRESSION,
                         Fields.ALLOW_UNKNOWN_TAGS,
+                        Fields.TODAY,
                         Fields.IF_ABSENT),
                 Endpoint.ofApi(
                         "/import",
@@ -124,14 +133,14 @@ public final class WriteEndpoints {
                         this::importBody));
     }
 
-    private static Endpoint createWrite(
+    static Endpoint createWrite(
             String path, Input input, Execution execution, Endpoint.Handler handler, Field<?>... fields) {
         List<Field<?>> allFields = new ArrayList<>(List.of(fields));
         allFields.addAll(List.of(Fields.PRODUCER_ID, Fields.SEQUENCE));
         return Endpoint.ofApi(path, Role.WRITE, input, allFields, execution, handler);
     }
 
-    private static WriteOptions getWriteOptions(Request request) {
+    static WriteOptions getWriteOptions(Request request) {
         return getWriteOptions(request, QueryEndpoints.DEFAULT_TIMEOUT);
     }
 
@@ -242,14 +251,20 @@ public final class WriteEndpoints {
     private CompletableFuture<?> saveTag(Request request) {
         String tag = request.getParameters().require(Fields.TAG);
         getScope(request).checkTag(tag);
-        String expression = request.getParameters().require(Fields.EXPRESSION);
-        if (!Objects.requireNonNull(request.getPrincipal()).hasRole(Role.EXPORT)) {
-            SampleRestriction.checkExpressions(List.of(expression));
-        }
+
         boolean allowsUnknownTags = request.getParameters().getOrDefault(Fields.ALLOW_UNKNOWN_TAGS, false);
-        return request.getParameters().getOrDefault(Fields.IF_ABSENT, false)
-                ? tagOperations.saveNewTag(tag, expression, allowsUnknownTags, getWriteOptions(request))
-                : tagOperations.saveTag(tag, expression, allowsUnknownTags, getWriteOptions(request));
+        WriteOptions requested = getWriteOptions(request);
+        return new RequestExpander(definitions, request)
+                .runAfterExpansion(QueryEndpoints.getReadOptions(request), expansion -> {
+                    WriteOptions options = new WriteOptions(
+                            requested.producerId(),
+                            requested.sequence(),
+                            Duration.ofMillis(expansion.options().timeoutMillis()),
+                            requested.trace());
+                    return request.getParameters().getOrDefault(Fields.IF_ABSENT, false)
+                            ? tagOperations.saveNewTag(tag, expansion.getExpression(), allowsUnknownTags, options)
+                            : tagOperations.saveTag(tag, expansion.getExpression(), allowsUnknownTags, options);
+                });
     }
 
     private CompletableFuture<?> importBody(Request request) {

@@ -5,7 +5,7 @@ import io.orthant.server.http.parameter.Parameters;
 import java.util.List;
 
 /** Reserves the heap that a request's expressions and tag names take once they are parsed, up to 30 times their text. */
-final class OperandMemory {
+public final class OperandMemory {
     /** A syntax node, an operand, a string with its array, and the references to them. */
     private static final int BYTES_PER_WORD = 160;
 
@@ -17,9 +17,16 @@ final class OperandMemory {
     /** Throws {@code overloaded} if the budget is used up. */
     static void reserveMemory(Request request) {
         Parameters parameters = request.getParameters();
-        long wordCount = countWords(parameters.getOrDefault(Fields.EXPRESSION, ""))
-                + parameters.getOrDefault(Fields.TAGS, List.of()).size();
-        for (String expression : parameters.getOrDefault(Fields.EXPRESSIONS, List.of())) {
+        reserveMemory(
+                request,
+                parameters.getOrDefault(Fields.EXPRESSIONS, List.of(parameters.getOrDefault(Fields.EXPRESSION, ""))),
+                parameters.getOrDefault(Fields.TAGS, List.of()).size());
+    }
+
+    /** Like {@link #reserveMemory(Request)}, for {@code expressions} and {@code tagCount} names. */
+    public static void reserveMemory(Request request, List<String> expressions, int tagCount) {
+        long wordCount = tagCount;
+        for (String expression : expressions) {
             wordCount += countWords(expression);
         }
         if (wordCount > MAX_EXEMPT_WORD_COUNT) {

@@ -177,8 +177,7 @@ public final class Request {
         return clientAddress.getAddress().getHostAddress();
     }
 
-    @Nullable
-    Endpoint getEndpoint() {
+    public @Nullable Endpoint getEndpoint() {
         return endpoint;
     }
 

@@ -35,6 +35,7 @@ public final class Fields {
     public static final Field<Long> LAST_ID = new Field<>("to_id", false, JsonValues::readLastId);
 
     public static final Field<Boolean> ALLOW_UNKNOWN_TAGS = Field.ofBoolean("allow_unknown_tags");
+    public static final Field<String> TODAY = new Field<>("today", true, JsonValues::readDate);
     public static final Field<Integer> LIMIT = Field.ofPositiveInteger("limit", MAX_PAGE_SIZE);
     public static final Field<Integer> TOP = Field.ofPositiveInteger("top", Integer.MAX_VALUE);
     public static final Field<String> PREFIX = new Field<>("prefix", true, JsonValues::readPrefix);

@@ -8,6 +8,8 @@ import io.orthant.client.ErrorCode;
 import io.orthant.client.OrthantException;
 import java.io.IOException;
 import java.math.BigInteger;
+import java.time.DateTimeException;
+import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -31,6 +33,19 @@ final class JsonValues {
     static String readText(JsonParser parser) throws IOException {
         expectToken(parser, JsonToken.VALUE_STRING, "a string");
         return parser.getText();
+    }
+
+    /** Returns a valid ISO date with a year of four digits. */
+    static String readDate(JsonParser parser) throws IOException {
+        String text = readText(parser);
+        try {
+            if (LocalDate.parse(text).toString().length() == "2027-01-31".length()) {
+                return text;
+            }
+        } catch (DateTimeException _) {
+            // The error below covers this case too.
+        }
+        throw new IllegalArgumentException("expected a date such as 2027-01-31, but found " + TagNames.describe(text));
     }
 
     static String readTag(JsonParser parser) throws IOException {

@@ -23,6 +23,12 @@ public record TagScope(@Nullable String prefix, boolean allowsNewUsers) {
         }
     }
 
+    public void checkDefinition(String name) {
+        if (prefix != null && !name.startsWith(prefix)) {
+            throw createError(prefix, "change the definition " + TagNames.describe(name));
+        }
+    }
+
     public void checkTags(TagSet tags) {
         tags.names().forEach(this::checkTag);
         for (String other : tags.prefixes()) {
