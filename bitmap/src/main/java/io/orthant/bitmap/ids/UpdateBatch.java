@@ -292,6 +292,13 @@ public final class UpdateBatch {
             this.bytes = bytes;
         }
 
+        /** Returns an independent cursor whose next update is this one's current update. */
+        public Cursor reopen() {
+            Cursor copy = new Cursor(bytes);
+            copy.end = offset;
+            return copy;
+        }
+
         /** Advances to the next update and returns whether there is one. */
         public boolean next() {
             if (end >= bytes.length) {

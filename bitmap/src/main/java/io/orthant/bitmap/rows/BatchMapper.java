@@ -6,89 +6,117 @@ import io.orthant.bitmap.ids.UpdateBatch;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Replaces the IDs of one batch with rows. A first pass gives dense chunks their tiles and searches the sorted base for all other
- * IDs together. The base is immutable, so the results hold while the second pass assigns and retires rows in order.
+ * Maps the IDs of one batch to rows. The caller passes each update once, in order, either whole or chunk by chunk.
+ *
+ * <p>At the first chunk without a direct tile, a pass over the remaining updates gives dense chunks their tiles, and searches the sorted base
+ * for all other IDs together. The base is immutable, so the results hold while rows are assigned and retired.
  */
-final class BatchMapper {
+public final class BatchMapper {
     /** Searches for the IDs of a fuller chunk share their cache lines, and gain nothing from a batch. */
     private static final int MAX_BATCHED_CARDINALITY = 256;
 
     private static final int PREFETCH_COUNT = 32;
-    private static final int MAX_INITIAL_BYTES = 4 << 20;
 
     private final RowDictionary dictionary;
 
+    /** Null if the mapper only finds rows. */
+    private final @Nullable SuppressedRows suppressed;
+
+    private final int previousAppendedCount;
     private final RowSorter rows = new RowSorter();
-    private long[] searchedIds = new long[0];
+    private int[] chunkRows = {};
+    private boolean hasSearched;
+    private long[] searchedIds = {};
     private int searchedCount;
-    private int[] lowerBounds = new int[0];
+    private int[] lowerBounds = {};
     private int nextSearch;
 
     @SuppressWarnings("unused") // Keeps the JIT from removing the loads.
     private long prefetchSink;
 
-    BatchMapper(RowDictionary dictionary) {
+    BatchMapper(RowDictionary dictionary, @Nullable SuppressedRows suppressed) {
         this.dictionary = dictionary;
+        this.suppressed = suppressed;
+        previousAppendedCount = dictionary.getListedIds().appended.getCount();
     }
 
-    IdSet findRows(IdSet userIds) {
-        UpdateBatch batch = new UpdateBatch.Builder()
+    static IdSet findRows(RowDictionary dictionary, IdSet userIds) {
+        UpdateBatch.Cursor update = new UpdateBatch.Builder()
                 .append(UpdateBatch.Kind.REMOVE, UpdateBatch.NO_TAG, userIds)
-                .build();
-        searchIds(batch);
-        for (UpdateBatch.Cursor update = batch.openCursor(); update.next(); ) {
-            mapIds(update, false);
-        }
-        return rows.takeRows();
+                .build()
+                .openCursor();
+        update.next();
+        BatchMapper mapper = new BatchMapper(dictionary, null);
+        mapper.collectRows(update, false);
+        return mapper.rows.takeRows();
     }
 
-    UpdateBatch mapBatch(UpdateBatch batch, SuppressedRows suppressed) {
-        searchIds(batch);
-        // Rows take far less than string IDs.
-        UpdateBatch.Builder result = new UpdateBatch.Builder(Math.min(batch.getBytes().length, MAX_INITIAL_BYTES));
-        IdSet.Builder sortedRows = new IdSet.Builder();
-        for (UpdateBatch.Cursor update = batch.openCursor(); update.next(); ) {
-            if (update.getKind() == UpdateBatch.Kind.ADD && suppressed.isEmpty() && hasOnlyWholeTiles(update)) {
-                for (IdSet.Cursor chunk = update.getIds(); chunk.next(); ) {
-                    sortedRows.addChunk(findDirectTile(chunk), chunk);
-                }
-                result.appendWithIds(update, sortedRows);
-                continue;
+    /**
+     * Returns the rows of an update, without the suppressed ones. An addition assigns rows, and the other kinds omit IDs without one. A
+     * deletion or a suppression returns the rows that it has retired, and the end of a suppression those that were suppressed.
+     */
+    public IdSet mapUpdate(UpdateBatch.Cursor update) {
+        SuppressedRows suppressedRows = Objects.requireNonNull(suppressed);
+        if (update.getKind() == UpdateBatch.Kind.ADD && suppressedRows.isEmpty() && hasOnlyWholeTiles(update)) {
+            IdSet.Builder tiles = IdSet.Builder.borrow();
+            for (IdSet.Cursor chunk = update.getIds(); chunk.next(); ) {
+                tiles.addChunk(findDirectTile(chunk), chunk);
             }
-            int firstSearch = nextSearch;
-            mapIds(update, assignsRows(update));
-            switch (update.getKind()) {
-                case DELETE_USERS -> deleteRows(suppressed, result);
-                case SUPPRESS_USERS -> {
-                    deleteRows(suppressed, result);
-                    nextSearch = firstSearch;
-                    mapIds(update, true);
-                    suppressed.addRows(rows.takeRows());
-                }
-                case UNSUPPRESS_USERS -> {
-                    IdSet unsuppressedRows = suppressed.removeRows(rows.takeRows());
-                    dictionary.retireRows(unsuppressedRows);
-                    result.append(update.getKind(), UpdateBatch.NO_TAG, unsuppressedRows);
-                }
-                default -> {
-                    rows.removeRows(suppressed);
-                    rows.drainRows(sortedRows);
-                    result.appendWithIds(update, sortedRows);
-                }
+            return tiles.build();
+        }
+        int firstSearch = nextSearch;
+        collectRows(update, assignsRows(update));
+        if (update.getKind() == UpdateBatch.Kind.UNSUPPRESS_USERS) {
+            IdSet unsuppressedRows = suppressedRows.removeRows(rows.takeRows());
+            dictionary.retireRows(unsuppressedRows);
+            return unsuppressedRows;
+        }
+        rows.removeRows(suppressedRows);
+        IdSet mappedRows = rows.takeRows();
+        if (update.getKind().deletesUsers()) {
+            dictionary.retireRows(mappedRows);
+        }
+        if (update.getKind() == UpdateBatch.Kind.SUPPRESS_USERS) {
+            nextSearch = firstSearch;
+            collectRows(update, true);
+            suppressedRows.addRows(rows.takeRows());
+        }
+        return mappedRows;
+    }
+
+    /**
+     * Writes the row of each ID of {@code chunk} to the start of {@code target}, in the order of the IDs. That is -1 for a suppressed user, and
+     * for an ID without a row unless the update adds users. {@code update} must name a tag.
+     */
+    public void mapChunk(UpdateBatch.Cursor update, IdSet.Cursor chunk, int[] target) {
+        mapIds(provideTile(update, chunk), chunk, assignsRows(update), target);
+        if (suppressed != null && !suppressed.isEmpty()) {
+            for (int index = 0; index < chunk.getCardinality(); index++) {
+                target[index] = target[index] < 0 || suppressed.containsRow(target[index]) ? -1 : target[index];
             }
         }
-        return result.build();
+    }
+
+    /** Must follow the last update. */
+    public void finishBatch() {
+        Set<Long> fillingChunks = DensityPolicy.findFillingChunks(
+                dictionary.getListedIds(), previousAppendedCount, dictionary.getTiles());
+        if (!fillingChunks.isEmpty()) {
+            dictionary.addDirectTiles(fillingChunks, Set.of());
+        }
     }
 
     /** Returns whether the chunks of {@code update} map to ascending tiles without retired rows, so that their bytes can be copied. */
     private boolean hasOnlyWholeTiles(UpdateBatch.Cursor update) {
         int previousTile = -1;
         for (IdSet.Cursor chunk = update.getIds(); chunk.next(); ) {
-            int tile = findDirectTile(chunk);
+            int tile = provideTile(update, chunk);
             if (tile <= previousTile || dictionary.getRetiredRows().hasRowsInTile(tile)) {
                 return false;
             }
@@ -97,34 +125,64 @@ final class BatchMapper {
         return true;
     }
 
-    private void mapIds(UpdateBatch.Cursor update, boolean assignsRows) {
+    private void collectRows(UpdateBatch.Cursor update, boolean assignsRows) {
         for (IdSet.Cursor chunk = update.getIds(); chunk.next(); ) {
-            mapChunk(chunk, assignsRows);
+            int tile = provideTile(update, chunk);
+            if (tile >= 0 && !chunk.isArray()) {
+                collectDirectWords(chunk, tile, assignsRows);
+                continue;
+            }
+            if (chunk.getCardinality() > chunkRows.length) {
+                chunkRows = new int[Math.max(chunk.getCardinality(), 2 * chunkRows.length)];
+            }
+            mapIds(tile, chunk, assignsRows, chunkRows);
+            for (int index = 0; index < chunk.getCardinality(); index++) {
+                collectRow(chunkRows[index]);
+            }
         }
     }
 
-    private void deleteRows(SuppressedRows suppressed, UpdateBatch.Builder result) {
-        rows.removeRows(suppressed);
-        IdSet deletedRows = rows.takeRows();
-        dictionary.retireRows(deletedRows);
-        result.append(UpdateBatch.Kind.DELETE_USERS, UpdateBatch.NO_TAG, deletedRows);
+    private void collectRow(int row) {
+        if (row >= 0) {
+            rows.addRow(row);
+        }
     }
 
-    private void searchIds(UpdateBatch batch) {
+    private void collectDirectWords(IdSet.Cursor chunk, int tile, boolean assignsRows) {
+        long[] words = rows.provideWords(tile);
+        long[] retiredWords = dictionary.getRetiredRows().getWords(tile);
+        for (int index = 0; index < words.length; index++) {
+            long word = chunk.getWord(index);
+            words[index] |= word & ~retiredWords[index];
+            for (word &= retiredWords[index]; word != 0; word &= word - 1) {
+                collectRow(mapListedInteger(
+                        chunk.getBaseId() + (long) index * Long.SIZE + Long.numberOfTrailingZeros(word), assignsRows));
+            }
+        }
+    }
+
+    /** Returns the direct tile of a chunk of {@code update}, or -1. */
+    private int provideTile(UpdateBatch.Cursor update, IdSet.Cursor chunk) {
+        int tile = findDirectTile(chunk);
+        if (tile >= 0 || hasSearched) {
+            return tile;
+        }
+        hasSearched = true;
         Set<Long> certainChunks = new HashSet<>();
-        Set<Long> denseChunks = scanBatch(batch, certainChunks);
+        Set<Long> denseChunks = scanUpdates(update.reopen(), certainChunks);
         if (!denseChunks.isEmpty()) {
             dictionary.addDirectTiles(denseChunks, certainChunks);
-            scanBatch(batch, certainChunks);
+            scanUpdates(update.reopen(), certainChunks);
         }
         lowerBounds = dictionary.getListedIds().base.findLowerBounds(searchedIds, searchedCount);
+        return findDirectTile(chunk);
     }
 
     /** Collects the IDs to search for, and returns the chunks that should get a direct tile. Adds those that are no guess to {@code certainChunks}. */
-    private Set<Long> scanBatch(UpdateBatch batch, Set<Long> certainChunks) {
+    private Set<Long> scanUpdates(UpdateBatch.Cursor update, Set<Long> certainChunks) {
         Set<Long> denseChunks = new TreeSet<>();
         searchedCount = 0;
-        for (UpdateBatch.Cursor update = batch.openCursor(); update.next(); ) {
+        while (update.next()) {
             for (IdSet.Cursor chunk = update.getIds(); chunk.next(); ) {
                 if (findDirectTile(chunk) >= 0) {
                     continue;
@@ -152,60 +210,40 @@ final class BatchMapper {
         }
     }
 
-    private void mapChunk(IdSet.Cursor chunk, boolean assignsRows) {
-        int tile = findDirectTile(chunk);
-        if (tile >= 0) {
-            mapDirectChunk(chunk, tile, assignsRows);
-        } else if (chunk.isArray()) {
+    /** @param tile the chunk's direct tile, or -1 */
+    private void mapIds(int tile, IdSet.Cursor chunk, boolean assignsRows, int[] target) {
+        if (!chunk.isArray()) {
+            int[] count = {0};
+            chunk.forEachId(id -> target[count[0]++] =
+                    tile >= 0 ? mapDirectId(tile, id, assignsRows) : mapListedInteger(id, assignsRows));
+        } else if (tile >= 0) {
+            for (int index = 0; index < chunk.getCardinality(); index++) {
+                target[index] = mapDirectId(tile, chunk.getBaseId() + chunk.getValue(index), assignsRows);
+            }
+        } else {
             List<StringId> strings = chunk.readStrings();
             for (int index = 0; index < chunk.getCardinality(); index++) {
                 long id = chunk.getBaseId() + chunk.getValue(index);
                 byte[] text = chunk.hasStrings() ? strings.get(index).getUtf8() : IdColumn.NO_TEXT;
                 int lowerBound =
                         chunk.getCardinality() <= MAX_BATCHED_CARDINALITY ? takeLowerBound() : findLowerBound(id);
-                mapListedId(id, text, lowerBound, assignsRows);
-            }
-        } else {
-            chunk.forEachId(id -> mapListedInteger(id, assignsRows));
-        }
-    }
-
-    private void mapDirectChunk(IdSet.Cursor chunk, int tile, boolean assignsRows) {
-        RowMask retiredRows = dictionary.getRetiredRows();
-        if (chunk.isArray()) {
-            for (int index = 0; index < chunk.getCardinality(); index++) {
-                int row = TileMap.toRow(tile, chunk.getValue(index));
-                if (retiredRows.containsRow(row)) {
-                    mapListedInteger(chunk.getBaseId() + chunk.getValue(index), assignsRows);
-                } else {
-                    rows.addRow(row);
-                }
-            }
-            return;
-        }
-        long[] words = rows.provideWords(tile);
-        long[] retiredWords = retiredRows.getWords(tile);
-        for (int index = 0; index < words.length; index++) {
-            long word = chunk.getWord(index);
-            words[index] |= word & ~retiredWords[index];
-            for (word &= retiredWords[index]; word != 0; word &= word - 1) {
-                mapListedInteger(
-                        chunk.getBaseId() + (long) index * Long.SIZE + Long.numberOfTrailingZeros(word), assignsRows);
+                target[index] = mapListedId(id, text, lowerBound, assignsRows);
             }
         }
     }
 
-    private void mapListedInteger(long id, boolean assignsRow) {
-        mapListedId(id, IdColumn.NO_TEXT, findLowerBound(id), assignsRow);
+    private int mapDirectId(int tile, long id, boolean assignsRow) {
+        int row = TileMap.toRow(tile, id);
+        return dictionary.getRetiredRows().containsRow(row) ? mapListedInteger(id, assignsRow) : row;
     }
 
-    private void mapListedId(long id, byte[] text, int lowerBound, boolean assignsRow) {
+    private int mapListedInteger(long id, boolean assignsRow) {
+        return mapListedId(id, IdColumn.NO_TEXT, findLowerBound(id), assignsRow);
+    }
+
+    private int mapListedId(long id, byte[] text, int lowerBound, boolean assignsRow) {
         int row = dictionary.findListedRow(id, text, lowerBound);
-        if (row >= 0) {
-            rows.addRow(row);
-        } else if (assignsRow) {
-            rows.addRow(dictionary.appendRow(id, text));
-        }
+        return row < 0 && assignsRow ? dictionary.appendRow(id, text) : row;
     }
 
     private int takeLowerBound() {

@@ -90,18 +90,24 @@ public final class RowDictionary {
      * suppression becomes a {@code DELETE_USERS}.
      */
     public UpdateBatch toRows(UpdateBatch batch, SuppressedRows suppressed) {
-        int previousCount = listed.appended.getCount();
-        UpdateBatch rows = new BatchMapper(this).mapBatch(batch, suppressed);
-        Set<Long> fillingChunks = DensityPolicy.findFillingChunks(listed, previousCount, tiles);
-        if (!fillingChunks.isEmpty()) {
-            addDirectTiles(fillingChunks, Set.of());
+        BatchMapper mapper = openMapper(suppressed);
+        UpdateBatch.Builder result = new UpdateBatch.Builder();
+        for (UpdateBatch.Cursor update = batch.openCursor(); update.next(); ) {
+            UpdateBatch.Kind kind = update.getKind().deletesUsers() ? UpdateBatch.Kind.DELETE_USERS : update.getKind();
+            result.append(kind, update.getTag(), mapper.mapUpdate(update));
         }
-        return rows;
+        mapper.finishBatch();
+        return result.build();
+    }
+
+    /** Returns a mapper for the updates of one batch, which changes this dictionary and {@code suppressed}. */
+    public BatchMapper openMapper(SuppressedRows suppressed) {
+        return new BatchMapper(this, suppressed);
     }
 
     /** Returns the rows that {@code userIds} have, including direct rows without a user. It changes nothing. */
     public IdSet findRows(IdSet userIds) {
-        return new BatchMapper(this).findRows(userIds);
+        return BatchMapper.findRows(this, userIds);
     }
 
     /** Returns the IDs of {@code rows}, none of which may be retired. */

@@ -7,7 +7,7 @@ import io.orthant.bitmap.rows.RowSet;
 import io.orthant.bitmap.rows.TileBitsets;
 import java.util.stream.LongStream;
 
-/** Collects the rows that a batch adds to any tag, so that the known users change once per batch instead of per tag. */
+/** Collects the rows that a run adds to any tag, so that the known users change once per run instead of per tag. */
 final class NewUsers {
     /** Up to this many rows of a tile are looked up at once, which spares a batch of known users any bitset. */
     private static final int MAX_LOOKUP_COUNT = 64;
@@ -42,16 +42,27 @@ final class NewUsers {
         }
     }
 
+    /** Collects the rows that the single edits from {@code fromIndex} on add. */
+    void collectRows(PendingEdits edits, int fromIndex) {
+        long knownUsers = content.directory.findSlot(TagDictionary.KNOWN_USERS);
+        for (int index = fromIndex; index < edits.getCount(); index++) {
+            int row = edits.findAddedRow(index);
+            if (row >= 0) {
+                lookUpRow(knownUsers, row);
+            }
+        }
+    }
+
     /** Returns and forgets the collected rows that are not known. */
     IdSet takeRows() {
         if (candidates.isEmpty() && !hasNewRows) {
             return IdSet.EMPTY;
         }
-        IdSet rows = IdSets.unite(
-                RowSet.of(candidates.takeRows())
-                        .subtract(content.readRows(TagDictionary.KNOWN_USERS))
-                        .collectRows(),
-                IdSet.of(newRows.build().toArray()));
+        IdSet rows = IdSet.of(newRows.build().toArray());
+        if (!candidates.isEmpty()) {
+            RowSet unknownRows = RowSet.of(candidates.takeRows()).subtract(content.readRows(TagDictionary.KNOWN_USERS));
+            rows = IdSets.unite(unknownRows.collectRows(), rows);
+        }
 
         newRows = LongStream.builder();
         hasNewRows = false;
@@ -60,11 +71,14 @@ final class NewUsers {
 
     private void lookUpRows(long knownUsers, IdSet.Cursor rows) {
         for (int index = 0; index < rows.getCardinality(); index++) {
-            int row = (int) rows.getBaseId() + rows.getValue(index);
-            if (knownUsers == 0 || !Slots.containsRow(knownUsers, row)) {
-                newRows.add(row);
-                hasNewRows = true;
-            }
+            lookUpRow(knownUsers, (int) rows.getBaseId() + rows.getValue(index));
+        }
+    }
+
+    private void lookUpRow(long knownUsers, int row) {
+        if (knownUsers == 0 || !Slots.containsRow(knownUsers, row)) {
+            newRows.add(row);
+            hasNewRows = true;
         }
     }
 

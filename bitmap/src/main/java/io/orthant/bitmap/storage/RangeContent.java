@@ -69,6 +69,9 @@ final class RangeContent {
     /** Whether this content appends to {@link #stream}, and closes it. */
     private boolean ownsStream;
 
+    /** A fork starts without any. */
+    AssignIndexes assignIndexes = new AssignIndexes();
+
     private @Nullable PageWriter writer;
 
     /** Takes over {@code dictionary}. */
@@ -108,11 +111,13 @@ final class RangeContent {
         return new RangeContent(this, directory.fork(), log, coldLog.fork());
     }
 
-    /** Returns a fork that takes the place of this content in its store, and so continues its edit stream. */
+    /** Returns a fork that takes the place of this content in its store, and so takes over its edit stream and its indexes. */
     RangeContent forkForWriter() {
         RangeContent fork = fork();
         fork.ownsStream = ownsStream;
         ownsStream = false;
+        fork.assignIndexes = assignIndexes;
+        assignIndexes = new AssignIndexes();
         return fork;
     }
 
@@ -137,6 +142,7 @@ final class RangeContent {
         if (ownsStream) {
             stream.close();
         }
+        assignIndexes.discardAll();
         directory.release();
         dictionary.release();
         if (source != null) {
@@ -187,7 +193,11 @@ final class RangeContent {
             changer.addedPairCount = 0;
             changer.hasRewrites = false;
             changer.hasDrops = false;
-            appendBatch(changer.edits.takeBatch());
+            EditBatch batch = changer.edits.takeBatch();
+            if (changer.equals(writer)) {
+                assignIndexes.discardChanged(batch, this);
+            }
+            appendBatch(batch);
         }
     }
 

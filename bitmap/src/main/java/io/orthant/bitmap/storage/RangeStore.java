@@ -21,9 +21,6 @@ import org.jspecify.annotations.Nullable;
  * retained. Its logical content depends only on the sequence of changes. If a change throws, the store must be closed.
  */
 public final class RangeStore implements AutoCloseable {
-    /** Applying a batch of at most this many pairs reads no file. */
-    public static final int MAX_NON_BLOCKING_PAIR_COUNT = PageWriter.MAX_COLD_EDIT_COUNT;
-
     private static final long MOVED_BYTES_PER_STEP = 2 << 20;
 
     private final EvictionClock evictionClock = new EvictionClock();
@@ -34,6 +31,10 @@ public final class RangeStore implements AutoCloseable {
     private RangeContent content;
     private RangeVersion version;
     private @Nullable Checkpoint runningCheckpoint;
+
+    /** The updates that are deferred. While there are any, {@link #version} is invalid. */
+    private @Nullable ApplyRun run;
+
     private boolean isClosed;
 
     RangeStore(RangeContent content) {
@@ -51,7 +52,13 @@ public final class RangeStore implements AutoCloseable {
 
     /** Returns the current version without a reference: unless the caller retains it, the next change invalidates it. */
     public RangeVersion getVersion() {
+        finishUpdates();
         return version;
+    }
+
+    /** Returns the rows of the users, including those of deferred updates. The caller must not change them. */
+    public RowDictionary getDictionary() {
+        return content.dictionary;
     }
 
     /** Sets the range's clock, with which later changes stamp the tags that they add to or replace. */
@@ -78,7 +85,8 @@ public final class RangeStore implements AutoCloseable {
 
     /** Returns how many of {@code tags} this range owns and has added to or replaced less than {@code maxIdleSeconds} ago. */
     public long countActiveTags(TagSet tags, long maxIdleSeconds) {
-        return version.toKeys(Arrays.stream(content.listIds(tags, UnaryOperator.identity())))
+        return getVersion()
+                .toKeys(Arrays.stream(getVersion().getContent().listIds(tags, UnaryOperator.identity())))
                 .filter(key -> version.ownsTag(key) && version.getIdleSeconds(key, clockMillis) < maxIdleSeconds)
                 .count();
     }
@@ -93,11 +101,53 @@ public final class RangeStore implements AutoCloseable {
      * number of users that the batch has deleted or unsuppressed.
      */
     public long apply(UpdateBatch batch, List<TagSet> stagedTargets) {
-        long[] userCount = {0};
-        applyChange(
-                batch.getBytes().length,
-                target -> userCount[0] = new BatchWriter(target, stagedTargets).applyBatch(batch));
-        return userCount[0];
+        long userCount = deferUpdates(batch, stagedTargets);
+        finishUpdates();
+        return userCount;
+    }
+
+    /**
+     * Like {@link #apply(UpdateBatch, List)}, but only buffers the edits of the tags, so that those of several batches apply together. Any
+     * other change, and any read of the tags, applies them first.
+     */
+    public long deferUpdates(UpdateBatch batch, List<TagSet> stagedTargets) {
+        if (content.clockSeconds != getClockSeconds()) {
+            finishUpdates();
+        }
+        recordChange(batch.getBytes().length, target -> {
+            try (ApplyRun replay = new ApplyRun(target)) {
+                replay.appendBatch(batch, stagedTargets);
+                replay.finishEdits();
+            }
+        });
+        if (run == null) {
+            run = new ApplyRun(beginEdit());
+        }
+        try {
+            return run.appendBatch(batch, stagedTargets);
+        } catch (UnreadableTagException e) {
+            endRun();
+            throw e;
+        }
+    }
+
+    /**
+     * Returns at most {@code maxTaskCount} tasks that apply the deferred updates, and may run on any threads at once. The store must not be
+     * used until all have ended, and then first by {@link #finishUpdates}, which throws if one has met a damaged file.
+     */
+    public List<Runnable> createEditTasks(int maxTaskCount) {
+        return run == null ? List.of() : run.createEditTasks(maxTaskCount);
+    }
+
+    /** Applies the deferred updates that remain. */
+    public void finishUpdates() {
+        if (run != null) {
+            try {
+                run.finishEdits();
+            } finally {
+                endRun();
+            }
+        }
     }
 
     /**
@@ -126,12 +176,12 @@ public final class RangeStore implements AutoCloseable {
 
     /** Returns the sum of the sizes of {@code tags}. */
     public long countPairs(TagSet tags) {
-        return countMembers(content.listIds(tags, UnaryOperator.identity()));
+        return countMembers(getVersion().getContent().listIds(tags, UnaryOperator.identity()));
     }
 
     /** Returns the sum of the sizes of the staged copies of {@code tags}. */
     public long countStagedPairs(TagSet tags) {
-        return countMembers(content.listIds(tags, TagKey::toStagedKey));
+        return countMembers(getVersion().getContent().listIds(tags, TagKey::toStagedKey));
     }
 
     public long countStagedMembers(String tag) {
@@ -168,7 +218,7 @@ public final class RangeStore implements AutoCloseable {
         if (!isChunkBound(atId) || atId <= interval.firstId() || atId > interval.lastId()) {
             throw new IllegalArgumentException("atId " + atId + " is not a chunk bound inside " + interval);
         }
-        RangeStore right = new RangeStore(version.getContent().fork());
+        RangeStore right = new RangeStore(getVersion().getContent().fork());
         right.clockMillis = clockMillis;
         right.restrictInterval(new IdInterval(atId, interval.lastId()));
         return right;
@@ -177,7 +227,10 @@ public final class RangeStore implements AutoCloseable {
     /** Evicts about {@code targetBytes} of saved tags that no query has read since the last call, and returns their bytes. */
     public long evictTags(long targetBytes) {
         long[] evictedBytes = {0};
-        editContent(target -> evictedBytes[0] = evictionClock.evictTags(target, targetBytes));
+        editContent(target -> {
+            target.assignIndexes.discardUnused(target.clockSeconds, false);
+            evictedBytes[0] = evictionClock.evictTags(target, targetBytes);
+        });
         return evictedBytes[0];
     }
 
@@ -195,7 +248,10 @@ public final class RangeStore implements AutoCloseable {
 
     /** Returns the bytes of Java heap that a checkpoint would release. */
     public long getUnsavedBytes() {
-        return content.log.getByteCount() + content.coldLog.getUnsavedBytes() + replayBytes;
+        return content.log.getByteCount()
+                + content.coldLog.getUnsavedBytes()
+                + replayBytes
+                + (run == null ? 0 : run.estimateUnsavedBytes());
     }
 
     /** Returns an estimate of the bytes that the unsaved changes add to the range. */
@@ -226,7 +282,7 @@ public final class RangeStore implements AutoCloseable {
         if (runningCheckpoint != null) {
             throw new IllegalStateException("a checkpoint of " + version.getInterval() + " is already running");
         }
-        Checkpoint checkpoint = new Checkpoint(version.retain(), isRenumbering);
+        Checkpoint checkpoint = new Checkpoint(getVersion().retain(), isRenumbering);
         runningCheckpoint = checkpoint;
         // Only the writer depends on these fields, so setting them needs no fork.
         content.log = content.log.freeze();
@@ -255,6 +311,7 @@ public final class RangeStore implements AutoCloseable {
             if (!checkpoint.isRenumbering()) {
                 throw new IllegalArgumentException("the checkpoint of " + version.getInterval() + " does not renumber");
             }
+            finishUpdates();
             reopened.replayChanges(checkpoint);
             reopened.setBirthSeconds(content.birthSeconds);
             version.release();
@@ -285,7 +342,16 @@ public final class RangeStore implements AutoCloseable {
     public void close() {
         if (!isClosed) {
             isClosed = true;
+            endRun();
             version.release();
+        }
+    }
+
+    private void endRun() {
+        if (run != null) {
+            run.close();
+            run = null;
+            finishEdit();
         }
     }
 
@@ -331,7 +397,7 @@ public final class RangeStore implements AutoCloseable {
     }
 
     /** Keeps a change for a running renumbering, which repeats it at the current time of the clock. */
-    void recordChange(long retainedBytes, Consumer<RangeContent> edit) {
+    private void recordChange(long retainedBytes, Consumer<RangeContent> edit) {
         if (runningCheckpoint != null && runningCheckpoint.isRenumbering()) {
             int clockSeconds = getClockSeconds();
             runningCheckpoint.changesToReplay.add(target -> {
@@ -348,16 +414,16 @@ public final class RangeStore implements AutoCloseable {
     }
 
     /** Returns writable content. The store has no valid version until {@link #finishEdit}. */
-    RangeContent beginEdit() {
+    private RangeContent beginEdit() {
         if (isClosed) {
             throw new IllegalStateException("the store of " + version.getInterval() + " is closed");
         }
-        content = version.takeContent();
+        content = getVersion().takeContent();
         content.clockSeconds = getClockSeconds();
         return content;
     }
 
-    void finishEdit() {
+    private void finishEdit() {
         content.appendEdits();
         version = new RangeVersion(content);
     }

@@ -28,6 +28,7 @@ import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -267,7 +268,10 @@ public final class Applier {
         long maxDeltaBytes = chargedBytes;
         List<RangeState.Result> results = new ArrayList<>();
         startBulkWorker(
-                _ -> results.addAll(applyEntries(entries, decodeCommands(entries), maxDeltaBytes)),
+                _ -> {
+                    results.addAll(applyEntries(entries, decodeCommands(entries), maxDeltaBytes));
+                    state.getStore().finishUpdates();
+                },
                 cleanup,
                 () -> reportResults(results));
     }
@@ -323,7 +327,7 @@ public final class Applier {
     }
 
     private boolean mustWaitForRenumbering(@Nullable Command command) {
-        return RowLimit.needsRenumberingBefore(state.getStore().getVersion().getDictionary(), command);
+        return RowLimit.needsRenumberingBefore(state.getStore().getDictionary(), command);
     }
 
     private void scheduleMemoryRetry() {
@@ -411,12 +415,15 @@ public final class Applier {
         }
     }
 
-    /** Decodes its entries beside the counts, and then edits. If it must wait for the lock in between, it enters the queue a second time. */
+    /** Decodes its entries beside the counts, and then edits, on several workers if it is long. If it must wait for the lock, it enters the queue again. */
     private final class UpdateRun implements ApplyQueue.Job {
         private final List<Entry> entries;
         private final long entryBytes;
         private final long maxDeltaBytes;
         private final List<@Nullable Command> commands = new ArrayList<>();
+
+        private final AtomicInteger unfinishedTaskCount = new AtomicInteger();
+        private List<RangeState.Result> results = List.of();
 
         // Only the event loop uses these two.
         private EventLoop.@Nullable Timer waitTimer;
@@ -434,18 +441,30 @@ public final class Applier {
         }
 
         @Override
-        public Runnable runOnWorker() {
+        public @Nullable Runnable runOnWorker() {
             if (commands.isEmpty()) {
                 decodeEntries();
                 if (!lock.tryLockForRun(this::resumeRun)) {
                     return this::startWaitTimer;
                 }
             }
+            List<Runnable> tasks;
             try {
-                return applyUpdates();
+                results = applyEntries(entries, commands, maxDeltaBytes);
+                tasks = state.getStore()
+                        .createEditTasks(Math.max(1, environment.workers().getParallelism() / 2));
             } catch (UnreadableTagException e) {
-                return () -> finishRun(() -> listener.onDamaged(String.valueOf(e.getMessage())));
+                return () -> failRun(e);
             }
+            if (tasks.isEmpty()) {
+                return publishResults();
+            }
+            unfinishedTaskCount.set(tasks.size());
+            if (tasks.size() > 1) {
+                tasks.stream().skip(1).forEach(task -> queue.addJob(new EditJob(task, entryBytes / tasks.size())));
+                queue.startWorkers();
+            }
+            return runEditTask(tasks.getFirst());
         }
 
         private void decodeEntries() {
@@ -474,8 +493,18 @@ public final class Applier {
             }
         }
 
-        private Runnable applyUpdates() {
-            List<RangeState.Result> results = applyEntries(entries, commands, maxDeltaBytes);
+        /** The last task to end publishes the version. */
+        private @Nullable Runnable runEditTask(Runnable task) {
+            task.run();
+            return unfinishedTaskCount.decrementAndGet() == 0 ? publishResults() : null;
+        }
+
+        private Runnable publishResults() {
+            try {
+                state.getStore().finishUpdates();
+            } catch (UnreadableTagException e) {
+                return () -> failRun(e);
+            }
             ReadView newView = state.createView();
             lock.publishView(newView);
             RangeSummary newSummary = RangeSummary.of(state.getStore());
@@ -485,12 +514,37 @@ public final class Applier {
             });
         }
 
+        private void failRun(UnreadableTagException error) {
+            finishRun(() -> listener.onDamaged(String.valueOf(error.getMessage())));
+        }
+
         private void finishRun(Runnable completion) {
             hasEnded = true;
             if (waitTimer != null) {
                 waitTimer.cancel();
             }
             finishWorker(completion);
+        }
+
+        private final class EditJob implements ApplyQueue.Job {
+            private final Runnable task;
+            private final long byteCount;
+
+            EditJob(Runnable task, long byteCount) {
+                this.task = task;
+                // Less would let one worker take several tasks of the run.
+                this.byteCount = Math.max(byteCount, ApplyQueue.BYTES_PER_WORKER);
+            }
+
+            @Override
+            public long getByteCount() {
+                return byteCount;
+            }
+
+            @Override
+            public @Nullable Runnable runOnWorker() {
+                return runEditTask(task);
+            }
         }
     }
 }

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ApplyQueue {
     /** About 0.2 ms of work. Each such amount of unfinished work gets a worker, and a worker takes as much at a time. */
-    private static final int BYTES_PER_WORKER = 16 << 10;
+    static final int BYTES_PER_WORKER = 16 << 10;
 
     interface Job {
         /** Returns the size of the entries that the job applies, as a measure of its work. */

@@ -40,7 +40,7 @@ public final class TagStager {
         UpdateBatch batch = omitSkippedUsers(submittedBatch);
         List<TagChange> staged = versions.staged();
         IdSet unsuppressedUsers = staged.isEmpty() ? IdSet.EMPTY : findUnsuppressedUsers(batch);
-        long changedUserCount = store.apply(
+        long changedUserCount = store.deferUpdates(
                 batch,
                 staged.isEmpty()
                         ? List.of()

@@ -1,0 +1,343 @@
+package io.orthant.bitmap.storage;
+
+import static io.orthant.bitmap.names.TagDictionary.KNOWN_USERS;
+import static io.orthant.bitmap.names.TagDictionary.NO_TAG;
+
+import io.orthant.bitmap.expression.TagSet;
+import io.orthant.bitmap.ids.IdSet;
+import io.orthant.bitmap.ids.UpdateBatch;
+import io.orthant.bitmap.ids.UpdateBatch.Kind;
+import io.orthant.bitmap.names.TagDictionary;
+import io.orthant.bitmap.rows.BatchMapper;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Applies a sequence of batches to unshared content, at one second of the range's clock, in two phases.
+ *
+ * <p>{@link #appendBatch} is the serial <em>order phase</em>. It maps names to tag IDs and users to rows, applies what later updates
+ * depend on (new, deleted and suppressed users), turns each assignment into removes and an add, and buffers the edits of all other tags.
+ *
+ * <p>The <em>edit phase</em> applies the buffer. {@link #createEditTasks} sorts it by tag and cuts it between pages, so its tasks may run on
+ * several threads. Each tag gets its edits in log order, so the result depends neither on the tasks nor on where runs end. See
+ * journal/apply-runs.md.
+ */
+final class ApplyRun implements AutoCloseable {
+    /** The names whose cache misses overlap. */
+    private static final int PREFETCH_COUNT = 32;
+
+    /** A larger batch belongs to a load. */
+    private static final int MAX_STREAMED_PAIR_COUNT = 1 << 15;
+
+    /** A larger update is merged into its tag in one pass, after which stored results must evaluate that tag again. */
+    private static final int MAX_STREAMED_UPDATE_SIZE = 4096;
+
+    /** The same in a load, where the speed of the merge matters more. */
+    private static final int MAX_LOADED_UPDATE_SIZE = 32;
+
+    /** Bounds the heap of the buffer, since a few bytes can assign millions of users. */
+    private static final int MAX_PENDING_EDIT_COUNT = 1 << 18;
+
+    /** Fewer edits rarely share a tag, and apply in log order. */
+    private static final int MIN_SORTED_EDIT_COUNT = 256;
+
+    /** About 0.2 ms of work, which pays for waking a thread. */
+    private static final int MIN_TASK_WEIGHT = 2048;
+
+    private final RangeContent content;
+    private final TagDictionary.Pin pin;
+    private final NewUsers newUsers;
+    private final List<PageWriter> taskWriters = new ArrayList<>(1);
+    private PendingEdits edits = new PendingEdits();
+
+    /** The edits before this index have been searched for new users. */
+    private int searchedEditCount;
+
+    /** The rows of the current chunk of IDs, or -1 for an ID that the update skips. */
+    private int[] chunkRows = new int[16];
+
+    private long changedUserCount;
+    private volatile @Nullable UnreadableTagException taskFailure;
+
+    ApplyRun(RangeContent content) {
+        this.content = content;
+        pin = content.names.pinIds();
+        newUsers = new NewUsers(content);
+    }
+
+    /** Returns about the heap that the buffered edits will take once they are applied. */
+    long estimateUnsavedBytes() {
+        return (long) edits.getCount() * Long.BYTES;
+    }
+
+    /**
+     * An update of a tag in {@code stagedTargets} also changes its staged copy. Returns the number of users that the batch has deleted
+     * or unsuppressed.
+     */
+    long appendBatch(UpdateBatch batch, List<TagSet> stagedTargets) {
+        changedUserCount = 0;
+        content.assignIndexes.discardUnused(content.clockSeconds, content.heap.hasRoom());
+        edits.reserveEdits((int) Math.min(batch.getPairCount(), MAX_STREAMED_PAIR_COUNT));
+        BatchMapper mapper = content.dictionary.openMapper(new SuppressionList(content));
+        int[] offsets = new int[PREFETCH_COUNT];
+        int[] lengths = new int[PREFETCH_COUNT];
+        int[] tagIds = new int[PREFETCH_COUNT];
+        UpdateBatch.Cursor ahead = batch.openCursor();
+        UpdateBatch.Cursor update = batch.openCursor();
+        for (int count = PREFETCH_COUNT; count == PREFETCH_COUNT; ) {
+            for (count = 0; count < PREFETCH_COUNT && ahead.next(); count++) {
+                offsets[count] = ahead.getTagOffset();
+                lengths[count] = ahead.getTagLength();
+            }
+            pin.findIds(batch.getBytes(), offsets, lengths, count, tagIds);
+            for (int index = 0; index < count && update.next(); index++) {
+                if (lengths[index] == 0) {
+                    applyToUsers(update.getKind(), mapper.mapUpdate(update));
+                } else {
+                    appendUpdate(batch, update, tagIds[index], mapper, stagedTargets);
+                }
+            }
+        }
+        mapper.finishBatch();
+        return changedUserCount;
+    }
+
+    /**
+     * Ends the order phase, and returns at most {@code maxTaskCount} tasks that apply the buffer. They may run on any threads, and {@link
+     * #finishEdits} must follow the last one.
+     */
+    List<Runnable> createEditTasks(int maxTaskCount) {
+        addNewUsers();
+        PendingEdits taken = edits;
+        edits = new PendingEdits();
+        searchedEditCount = 0;
+        int taskCount = Math.clamp(taken.getWeight() / MIN_TASK_WEIGHT, 1, maxTaskCount);
+        if (taskCount > 1 || taken.getCount() >= MIN_SORTED_EDIT_COUNT) {
+            taken.sortByTag();
+        }
+        if (taskCount > 1) {
+            taken.preparePages(content.directory);
+        }
+        List<Runnable> tasks = new ArrayList<>(taskCount);
+        for (int start = 0; start < taken.getCount(); ) {
+            int fromIndex = start;
+            int toIndex = taken.findPageStart(start + Math.ceilDiv(taken.getCount() - start, taskCount - tasks.size()));
+            PageWriter writer = new PageWriter(content);
+            taskWriters.add(writer);
+            tasks.add(() -> {
+                try {
+                    taken.applyEdits(writer, fromIndex, toIndex);
+                } catch (UnreadableTagException e) {
+                    taskFailure = e;
+                }
+            });
+            start = toIndex;
+        }
+        return tasks;
+    }
+
+    /** Applies what is still buffered, and records the edits of all tasks. */
+    void finishEdits() {
+        createEditTasks(1).forEach(Runnable::run);
+        taskWriters.forEach(content::appendEdits);
+        taskWriters.clear();
+        UnreadableTagException failure = taskFailure;
+        if (failure != null) {
+            throw failure;
+        }
+    }
+
+    @Override
+    public void close() {
+        pin.close();
+    }
+
+    /** @param foundId the result of a lookup before the previous updates, which may have created the name */
+    private void appendUpdate(
+            UpdateBatch batch, UpdateBatch.Cursor update, int foundId, BatchMapper mapper, List<TagSet> stagedTargets) {
+        Kind kind = update.getKind();
+        if (kind.hasPrefix()) {
+            content.assignIndexes.discardExcess();
+        }
+        int tagId = kind == Kind.UNASSIGN ? NO_TAG : foundId;
+        if (tagId == NO_TAG && kind != Kind.UNASSIGN) {
+            tagId = kind == Kind.REMOVE || kind == Kind.DROP
+                    ? pin.findId(batch.getBytes(), update.getTagOffset(), update.getTagLength())
+                    : pin.provideId(batch.getBytes(), update.getTagOffset(), update.getTagLength());
+        }
+        Target live = createTarget(tagId, batch.getBytes(), update.getTagOffset(), update, 0);
+        Target copy = stagedTargets.isEmpty() ? Target.NONE : createStagedTarget(update, stagedTargets);
+        if (isMerged(batch, update)) {
+            IdSet rows = mapper.mapUpdate(update);
+            appendWholeUpdate(live, kind, rows);
+            appendWholeUpdate(copy, kind, rows);
+            if (kind == Kind.ADD) {
+                newUsers.collectRows(rows.openCursor());
+            }
+            return;
+        }
+        int rank = 0;
+        for (IdSet.Cursor chunk = update.getIds(); chunk.next(); rank += chunk.getCardinality()) {
+            if (chunk.getCardinality() > chunkRows.length) {
+                chunkRows = new int[Math.max(chunk.getCardinality(), 2 * chunkRows.length)];
+            }
+            mapper.mapChunk(update, chunk, chunkRows);
+            appendRows(live, update, chunk.getCardinality(), rank);
+            if (!stagedTargets.isEmpty()) {
+                appendRows(copy, update, chunk.getCardinality(), rank);
+            }
+            if (edits.getCount() >= MAX_PENDING_EDIT_COUNT) {
+                finishEdits();
+            }
+        }
+        if (rank == 0) {
+            appendStamp(live, kind);
+            appendStamp(copy, kind);
+        }
+    }
+
+    /**
+     * What an update changes among the live tags or among the staged copies.
+     *
+     * @param tagId {@code NO_TAG} if the update changes no tag by name
+     * @param coveringIndexes those whose prefix the tag has
+     * @param clearedIndex the index of the prefix from whose other tags the update removes its users, if it does
+     */
+    private record Target(
+            int tagId,
+            List<AssignIndex> coveringIndexes,
+            @Nullable AssignIndex clearedIndex) {
+        static final Target NONE = new Target(NO_TAG, List.of(), null);
+    }
+
+    /** The name starts at {@code offset}, and has {@code extraLength} bytes more than in {@code update}. */
+    private Target createTarget(int tagId, byte[] bytes, int offset, UpdateBatch.Cursor update, int extraLength) {
+        AssignIndexes indexes = content.assignIndexes;
+        if (!update.getKind().hasPrefix() && indexes.isEmpty()) {
+            return new Target(tagId, List.of(), null);
+        }
+        AssignIndex cleared = update.getKind().hasPrefix()
+                ? provideIndex(bytes, offset, update.getPrefixLength() + extraLength)
+                : null;
+        return new Target(tagId, indexes.listCovering(bytes, offset, update.getTagLength() + extraLength), cleared);
+    }
+
+    private Target createStagedTarget(UpdateBatch.Cursor update, List<TagSet> stagedTargets) {
+        String tag = update.getTag();
+        boolean isStaged =
+                update.getKind() != Kind.UNASSIGN && stagedTargets.stream().anyMatch(targets -> targets.contains(tag));
+        boolean clearsCopies = update.getKind().hasPrefix()
+                && stagedTargets.stream().anyMatch(TagSet.ofPrefix(update.getPrefix())::overlaps);
+        if (!isStaged && !clearsCopies) {
+            return Target.NONE;
+        }
+        byte[] name = TagKey.of(tag).toStagedKey().getName();
+        return createTarget(isStaged ? pin.provideId(name) : NO_TAG, name, 0, update, 1);
+    }
+
+    private AssignIndex provideIndex(byte[] bytes, int offset, int length) {
+        AssignIndex index = content.assignIndexes.findIndex(bytes, offset, length, content.clockSeconds);
+        if (index != null) {
+            return index;
+        }
+        finishEdits();
+        return content.assignIndexes.buildIndex(content, TagKey.of(bytes, offset, length));
+    }
+
+    private static boolean isMerged(UpdateBatch batch, UpdateBatch.Cursor update) {
+        Kind kind = update.getKind();
+        if (kind != Kind.ADD && kind != Kind.REMOVE) {
+            return kind == Kind.CLEAR || kind == Kind.DROP;
+        }
+        if (batch.getPairCount() <= MAX_STREAMED_UPDATE_SIZE) {
+            return false;
+        }
+        int remainingCount =
+                batch.getPairCount() <= MAX_STREAMED_PAIR_COUNT ? MAX_STREAMED_UPDATE_SIZE : MAX_LOADED_UPDATE_SIZE;
+        for (IdSet.Cursor chunk = update.getIds(); remainingCount >= 0 && chunk.next(); ) {
+            remainingCount -= chunk.getCardinality();
+        }
+        return remainingCount < 0;
+    }
+
+    private void appendWholeUpdate(Target target, Kind kind, IdSet rows) {
+        if (target.tagId == NO_TAG) {
+            return;
+        }
+        edits.appendWholeUpdate(target.tagId, kind, rows);
+        for (AssignIndex index : target.coveringIndexes) {
+            if (kind == Kind.ADD || kind == Kind.REMOVE) {
+                rows.forEach(row -> index.recordEdit((int) row, target.tagId, kind == Kind.ADD));
+            } else {
+                content.assignIndexes.discardIndex(index);
+            }
+        }
+    }
+
+    /** Appends the edits for the first {@code count} of {@link #chunkRows}, whose first ID has {@code firstRank} others before it. */
+    private void appendRows(Target target, UpdateBatch.Cursor update, int count, int firstRank) {
+        Kind kind = update.getKind();
+        int tagId = target.tagId;
+        for (int offset = 0; offset < count; offset++) {
+            int row = chunkRows[offset];
+            if (row < 0) {
+                appendStamp(target, kind);
+                continue;
+            }
+            if (target.clearedIndex != null) {
+                removeFromOtherTags(target.clearedIndex, row, tagId);
+            }
+            if (tagId == NO_TAG) {
+                continue;
+            }
+            if (kind.hasValues()) {
+                byte editKind = kind == Kind.PUT ? SortedEdits.PUT : SortedEdits.INCREMENT;
+                edits.appendValueEdit(tagId, row, editKind, update.getValue(firstRank + offset));
+            } else {
+                edits.appendEdit(tagId, row, kind == Kind.REMOVE ? SortedEdits.REMOVE : SortedEdits.ADD);
+            }
+            for (int index = 0; index < target.coveringIndexes.size(); index++) {
+                target.coveringIndexes.get(index).recordEdit(row, tagId, kind != Kind.REMOVE);
+            }
+        }
+    }
+
+    private void removeFromOtherTags(AssignIndex index, int row, int keptId) {
+        for (int tagId = index.findOtherTag(row, keptId); tagId != NO_TAG; tagId = index.findOtherTag(row, keptId)) {
+            edits.appendEdit(tagId, row, SortedEdits.REMOVE);
+            content.assignIndexes.recordRemoval(index, row, tagId);
+        }
+    }
+
+    /** An add without rows still creates its tag and sets its time. */
+    private void appendStamp(Target target, Kind kind) {
+        if (target.tagId != NO_TAG && kind.addsMembers()) {
+            edits.appendEdit(target.tagId, 0, SortedEdits.STAMP);
+        }
+    }
+
+    private void applyToUsers(Kind kind, IdSet rows) {
+        if (kind.addsUsers()) {
+            newUsers.collectRows(rows.openCursor());
+        } else if (kind.deletesUsers()) {
+            // The dictionary has retired the rows, so the other tags can keep them.
+            addNewUsers();
+            changedUserCount +=
+                    content.selectMembers(KNOWN_USERS, rows.openCursor()).getCardinality();
+            content.getWriter().editTag(KNOWN_USERS, rows::openCursor, false);
+        } else if (kind == Kind.UNSUPPRESS_USERS) {
+            changedUserCount += rows.getCardinality();
+        }
+    }
+
+    private void addNewUsers() {
+        newUsers.collectRows(edits, searchedEditCount);
+        searchedEditCount = edits.getCount();
+        IdSet rows = newUsers.takeRows();
+        if (!rows.isEmpty()) {
+            content.getWriter().editTag(KNOWN_USERS, rows::openCursor, true);
+            content.dictionary.addUserCount(rows.getCardinality());
+        }
+    }
+}

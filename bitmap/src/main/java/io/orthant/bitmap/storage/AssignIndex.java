@@ -1,0 +1,159 @@
+package io.orthant.bitmap.storage;
+
+import static io.orthant.bitmap.names.TagDictionary.NO_TAG;
+
+import io.orthant.bitmap.ids.IdSet;
+import io.orthant.bitmap.kernel.Memory;
+import io.orthant.bitmap.memory.Native;
+import io.orthant.bitmap.memory.NativeHeap;
+import java.util.Arrays;
+
+/**
+ * The tags that each row has under one prefix, so that an assignment need not test them all. It is derived state in native memory, which
+ * only the range's writer uses.
+ *
+ * <p>Each row has a 32-bit <em>list</em>: 0 for no tag, the ID of its only tag, or the complement of the number of a node. A node has a tag
+ * ID and the list of the row's other tags. ID 0 belongs to the known users, so it is never under a prefix.
+ */
+final class AssignIndex {
+    private static final int NODE_BYTES = 2 * Integer.BYTES;
+    private static final int NODES_PER_BLOCK = 1 << 12;
+    private static final int TILE_BYTES = Blocks.TILE_ROWS * Integer.BYTES;
+
+    final byte[] prefix;
+
+    /** The range's clock at the last assignment. */
+    int usedSeconds;
+
+    private final NativeHeap heap;
+
+    /** The lists of the rows of each tile, or 0 if none of them has had a tag. */
+    private long[] tiles = {};
+
+    private long[] nodeBlocks = {};
+    private int nodeCount;
+
+    /** The unused nodes, linked like a row's list that ends with 0. */
+    private int freeList;
+
+    AssignIndex(NativeHeap heap, byte[] prefix) {
+        this.heap = heap;
+        this.prefix = prefix;
+    }
+
+    boolean coversName(byte[] bytes, int offset, int length) {
+        return length >= prefix.length
+                && bytes[offset] == prefix[0]
+                && Arrays.equals(bytes, offset, offset + prefix.length, prefix, 0, prefix.length);
+    }
+
+    /** Enters the members of a tag that the index does not have yet. */
+    void addTag(int tagId, IdSet rows) {
+        rows.forEach(row -> prependTag(provideList((int) row), tagId));
+    }
+
+    void recordEdit(int row, int tagId, boolean isAdd) {
+        long head = isAdd ? provideList(row) : findList(row);
+        if (head == 0) {
+            return;
+        }
+        // The address of the list that starts with the tag, or of the last one, and that of the list before.
+        long list = head;
+        long previousList = 0;
+        while (Memory.getInt(list) < 0 && Memory.getInt(locateNode(list)) != tagId) {
+            previousList = list;
+            list = locateNode(list) + Integer.BYTES;
+        }
+        boolean isListed = Memory.getInt(list) < 0 || Memory.getInt(list) == tagId;
+        if (isListed == isAdd) {
+            return;
+        }
+        if (isAdd) {
+            prependTag(head, tagId);
+        } else if (Memory.getInt(list) < 0) {
+            replaceNode(list, Memory.getInt(locateNode(list) + Integer.BYTES));
+        } else if (previousList != 0) {
+            replaceNode(previousList, Memory.getInt(locateNode(previousList)));
+        } else {
+            Native.putInt(list, 0);
+        }
+    }
+
+    /** Returns a tag of {@code row} other than {@code keptId}, or {@code NO_TAG}. */
+    int findOtherTag(int row, int keptId) {
+        long list = findList(row);
+        if (list == 0) {
+            return NO_TAG;
+        }
+        for (; Memory.getInt(list) < 0; list = locateNode(list) + Integer.BYTES) {
+            if (Memory.getInt(locateNode(list)) != keptId) {
+                return Memory.getInt(locateNode(list));
+            }
+        }
+        int lastId = Memory.getInt(list);
+        return lastId == 0 || lastId == keptId ? NO_TAG : lastId;
+    }
+
+    void release() {
+        Arrays.stream(tiles).filter(tile -> tile != 0).forEach(heap::release);
+        Arrays.stream(nodeBlocks).forEach(heap::release);
+    }
+
+    private long findList(int row) {
+        int tile = row >>> Blocks.TILE_BITS;
+        return tile < tiles.length && tiles[tile] != 0 ? tiles[tile] + (long) (char) row * Integer.BYTES : 0;
+    }
+
+    private long provideList(int row) {
+        int tile = row >>> Blocks.TILE_BITS;
+        if (tile >= tiles.length) {
+            tiles = Arrays.copyOf(tiles, tile + 1);
+        }
+        if (tiles[tile] == 0) {
+            tiles[tile] = heap.allocate(TILE_BYTES);
+            Native.fill(tiles[tile], TILE_BYTES, 0);
+        }
+        return findList(row);
+    }
+
+    /** Returns the address of the first node of the list at the address {@code list}. */
+    private long locateNode(long list) {
+        return getNodeAddress(~Memory.getInt(list));
+    }
+
+    private long getNodeAddress(int node) {
+        return nodeBlocks[node / NODES_PER_BLOCK] + (long) (node % NODES_PER_BLOCK) * NODE_BYTES;
+    }
+
+    private void prependTag(long list, int tagId) {
+        int otherTags = Memory.getInt(list);
+        if (otherTags == 0) {
+            Native.putInt(list, tagId);
+            return;
+        }
+        int node = allocateNode();
+        Native.putInt(getNodeAddress(node), tagId);
+        Native.putInt(getNodeAddress(node) + Integer.BYTES, otherTags);
+        Native.putInt(list, ~node);
+    }
+
+    private int allocateNode() {
+        if (freeList != 0) {
+            int node = ~freeList;
+            freeList = Memory.getInt(getNodeAddress(node) + Integer.BYTES);
+            return node;
+        }
+        if (nodeCount % NODES_PER_BLOCK == 0) {
+            nodeBlocks = Arrays.copyOf(nodeBlocks, nodeBlocks.length + 1);
+            nodeBlocks[nodeBlocks.length - 1] = heap.allocate((long) NODES_PER_BLOCK * NODE_BYTES);
+        }
+        return nodeCount++;
+    }
+
+    /** Frees the first node of the list at the address {@code list}, and stores {@code newList} there. */
+    private void replaceNode(long list, int newList) {
+        Native.putInt(locateNode(list) + Integer.BYTES, freeList);
+        freeList = Memory.getInt(list);
+        Native.putInt(list, newList);
+    }
+}
