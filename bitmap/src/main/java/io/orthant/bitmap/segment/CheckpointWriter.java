@@ -4,31 +4,27 @@ import io.orthant.bitmap.memory.NativeHeap;
 import io.orthant.bitmap.rows.Renumbering;
 import io.orthant.bitmap.rows.RowDictionary;
 import io.orthant.bitmap.rows.RowSet;
+import io.orthant.bitmap.storage.ChangedTags;
 import io.orthant.bitmap.storage.Checkpoint;
-import io.orthant.bitmap.storage.EditSequence;
 import io.orthant.bitmap.storage.TagKey;
 import io.orthant.bitmap.values.ValueBlock;
 import io.orthant.bitmap.values.ValueEditor;
 import io.orthant.bitmap.values.ValueSequence;
 import java.io.IOException;
 import java.nio.channels.WritableByteChannel;
-import java.util.ArrayDeque;
 import java.util.Iterator;
 import java.util.List;
-import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 
 /** Writes a store's checkpoint as one segment file. A method that fails leaves a file that cannot be opened. */
 public final class CheckpointWriter {
     private final Checkpoint checkpoint;
-    private final RowDictionary dictionary;
     private final PurgeState purgeState;
     private final WritableByteChannel channel;
 
     public CheckpointWriter(Checkpoint checkpoint, PurgeState purgeState, WritableByteChannel channel) {
         this.checkpoint = checkpoint;
         this.purgeState = purgeState;
-        dictionary = checkpoint.getVersion().getDictionary();
         this.channel = channel;
     }
 
@@ -42,14 +38,16 @@ public final class CheckpointWriter {
         writeFile(files, retainedCount, files.stream().anyMatch(SegmentFile::hasRuns));
     }
 
-    /** @param hasRuns selects {@link SegmentFile#VERSION_WITH_RUNS} */
+    /** @param hasRuns see {@link SegmentFile#hasRuns} */
     void writeFile(List<SegmentFile> files, int retainedCount, boolean hasRuns) throws IOException {
         SegmentWriter writer = new SegmentWriter(channel, hasRuns);
         if (retainedCount > 0) {
-            writeChanges(writer, files.subList(retainedCount, files.size()));
-            writer.finishFile(dictionary, files.get(retainedCount - 1).getDictionaryPosition(), purgeState);
+            try (ChangedTags changes = checkpoint.takeChanges()) {
+                writeChanges(writer, changes, files.subList(retainedCount, files.size()));
+            }
+            writer.finishFile(getDictionary(), files.get(retainedCount - 1).getDictionaryPosition(), purgeState);
         } else if (checkpoint.isRenumbering()) {
-            try (Renumbering renumbering = dictionary.renumber(checkpoint.readUsedRows())) {
+            try (Renumbering renumbering = getDictionary().renumber(checkpoint.readUsedRows())) {
                 writeBase(writer, renumbering);
             }
         } else {
@@ -67,7 +65,7 @@ public final class CheckpointWriter {
                 writeTag(writer, key, rows, renumbering);
             }
         }
-        writer.finishFile(renumbering == null ? dictionary : renumbering.getDictionary(), 0, purgeState);
+        writer.finishFile(renumbering == null ? getDictionary() : renumbering.getDictionary(), 0, purgeState);
     }
 
     private void writeTag(SegmentWriter writer, TagKey key, RowSet rows, @Nullable Renumbering renumbering)
@@ -87,32 +85,32 @@ public final class CheckpointWriter {
         }
     }
 
-    private void writeChanges(SegmentWriter writer, List<SegmentFile> mergedFiles) throws IOException {
-        Queue<TagKey> changedKeys = new ArrayDeque<>(checkpoint.listChangedKeys());
-        RecordMerger.mergeRecords(mergedFiles, (key, saved) -> {
-            while (!changedKeys.isEmpty() && changedKeys.element().compareTo(key) < 0) {
-                writeChange(writer, changedKeys.remove());
+    private RowDictionary getDictionary() {
+        return checkpoint.getVersion().getDictionary();
+    }
+
+    private static void writeChanges(SegmentWriter writer, ChangedTags changes, List<SegmentFile> mergedFiles)
+            throws IOException {
+        RecordMerger.mergeRecords(mergedFiles, (savedKey, saved) -> {
+            TagKey key = changes.findKey();
+            for (; key != null && key.compareTo(savedKey) < 0; key = changes.findKey()) {
+                writer.writeRecord(key, takeChange(changes));
             }
-            boolean isChanged = key.equals(changedKeys.peek());
-            writer.writeRecord(key, isChanged ? saved.mergeWith(readChange(changedKeys.remove())) : saved);
+            writer.writeRecord(savedKey, savedKey.equals(key) ? saved.mergeWith(takeChange(changes)) : saved);
         });
-        for (TagKey key : changedKeys) {
-            writeChange(writer, key);
+        for (TagKey key = changes.findKey(); key != null; key = changes.findKey()) {
+            writer.writeRecord(key, takeChange(changes));
         }
     }
 
-    private void writeChange(SegmentWriter writer, TagKey key) throws IOException {
-        writer.writeRecord(key, readChange(key));
-    }
-
-    private TagRecord readChange(TagKey key) {
-        if (!checkpoint.getVersion().hasTag(key)) {
-            return TagRecord.DROPPED;
-        }
-        EditSequence edits = checkpoint.readEdits(key);
-        int addSeconds = checkpoint.getAddSeconds(key);
-        return edits == null
-                ? TagRecord.ofRows(checkpoint.readRows(key), checkpoint.readValues(key), addSeconds)
-                : TagRecord.ofEdits(edits, checkpoint.readEditedValues(key, edits), addSeconds);
+    private static TagRecord takeChange(ChangedTags changes) {
+        TagRecord change = changes.isDropped()
+                ? TagRecord.DROPPED
+                : new TagRecord(
+                        changes.isRewritten() ? TagRecord.Kind.REPLACED : TagRecord.Kind.EDITED,
+                        changes.readTag(),
+                        changes.getAddSeconds());
+        changes.advance();
+        return change;
     }
 }

@@ -10,13 +10,12 @@ import org.jspecify.annotations.Nullable;
 
 /** An immutable file with all tags of a range, or with their changes since the previous file. Thread-safe. */
 public final class SegmentFile {
-    static final int VERSION = 2;
+    static final int VERSION = 4;
 
-    /**
-     * Adds runs. Only a conversion from version 1 and the later checkpoints of its files write it, since a peer that is not
-     * upgraded yet could not read such a snapshot.
-     */
-    static final int VERSION_WITH_RUNS = 3;
+    /** Version 2 never has runs, and version 3 always. Neither has values. */
+    private static final int VERSION_WITHOUT_RUNS = 2;
+
+    private static final int VERSION_WITH_RUNS = 3;
 
     static final int HEADER_BYTES = Long.BYTES;
 
@@ -48,11 +47,11 @@ public final class SegmentFile {
         this.input = input;
         file = VerifiedFile.open(name, input);
         long header = file.readBytes(0, HEADER_BYTES).getLong();
-        hasRuns = header == encodeHeader(VERSION_WITH_RUNS);
-        if (!hasRuns && header != encodeHeader(VERSION)) {
+        int version = (int) (header >>> Integer.SIZE);
+        if (header != encodeHeader(Math.clamp(version, VERSION_WITHOUT_RUNS, VERSION))) {
             // Not reported as corruption, whose remedy is to discard the replica.
-            throw new IOException("segment file " + name + " has format version " + (header >>> Integer.SIZE)
-                    + "; this release reads versions 1 to " + VERSION_WITH_RUNS);
+            throw new IOException("segment file " + name + " has format version " + version
+                    + "; this release reads versions 1 to " + VERSION);
         }
         long summaryEnd = file.getContentBytes() - Long.BYTES;
         summaryOffset = file.readBytes(summaryEnd, Long.BYTES).getLong();
@@ -60,6 +59,7 @@ public final class SegmentFile {
         dictionaryOffset = summary.readVarint();
         dictionaryPosition = summary.readVarint();
         purgeState = new PurgeState(summary.readVarint(), summary.readUnsignedByte() != 0);
+        hasRuns = version == VERSION ? summary.readUnsignedByte() != 0 : version == VERSION_WITH_RUNS;
         expandedByteCount = file.getFileBytes() + (hasRuns ? summary.readVarint() : 0);
         indexNames = new byte[summary.readLength()][];
         indexOffsets = new long[indexNames.length + 1];
@@ -145,6 +145,7 @@ public final class SegmentFile {
         return getName();
     }
 
+    /** Only a conversion from version 1 and the later checkpoints of its files store runs, since finding them slows the writer. */
     boolean hasRuns() {
         return hasRuns;
     }

@@ -30,7 +30,7 @@ final class SegmentWriter {
     SegmentWriter(WritableByteChannel channel, boolean hasRuns) throws IOException {
         this.hasRuns = hasRuns;
         output = new ChecksummedOutput(channel);
-        output.writeLong(SegmentFile.encodeHeader(hasRuns ? SegmentFile.VERSION_WITH_RUNS : SegmentFile.VERSION));
+        output.writeLong(SegmentFile.encodeHeader(SegmentFile.VERSION));
     }
 
     /** Returns the distance between the rows modulo 2^31, above a bit that marks a remove. Ascending rows are shortest. */
@@ -78,6 +78,7 @@ final class SegmentWriter {
         output.writeVarint(dictionary.getPosition());
         output.writeVarint(purgeState.cleanMillis());
         output.write(purgeState.hasDroppedTags() ? 1 : 0);
+        output.write(hasRuns ? 1 : 0);
         if (hasRuns) {
             output.writeVarint(savedByteCount);
         }

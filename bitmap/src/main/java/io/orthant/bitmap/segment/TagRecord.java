@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param addSeconds the range's clock at the tag's last add or replace
  */
 record TagRecord(Kind kind, StoredTag content, int addSeconds) {
-    /** The ordinals are part of the file formats 1 and 2. */
+    /** The ordinals are part of the file formats. */
     enum Kind {
         /** The tag exists, and the edits apply to its members in the earlier files. */
         EDITED,

@@ -1,12 +1,12 @@
 package io.orthant.bitmap.storage;
 
+import io.orthant.bitmap.expression.TagSet;
 import io.orthant.bitmap.ids.IdSet;
 import io.orthant.bitmap.ids.IdSets;
 import io.orthant.bitmap.memory.NativeHeap;
 import io.orthant.bitmap.rows.RowSet;
 import io.orthant.bitmap.values.ValueSequence;
 import java.util.List;
-import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Consumer;
@@ -18,9 +18,8 @@ public final class Checkpoint {
     /** The store's later changes, if this checkpoint renumbers the rows. */
     final Queue<Consumer<RangeContent>> changesToReplay = new ConcurrentLinkedQueue<>();
 
-    private final RangeVersion version;
     private final boolean isRenumbering;
-    private @Nullable UnsavedEdits unsavedEdits;
+    private RangeVersion version;
 
     Checkpoint(RangeVersion version, boolean isRenumbering) {
         this.version = version;
@@ -44,22 +43,13 @@ public final class Checkpoint {
         return version.toKeys(version.getTagDictionary().streamAllIds().filter(version::hasTag));
     }
 
-    /** Returns the tags that were changed or dropped since the last finished checkpoint, in ascending order. */
-    public List<TagKey> listChangedKeys() {
-        UnsavedEdits unsaved = new UnsavedEdits(version.getContent().log, _ -> true);
-        unsavedEdits = unsaved;
-        Stream<TagKey> changed = version.toKeys(version.getTagDictionary()
-                .streamAllIds()
-                .filter(tagId -> unsaved.isChanged(tagId) && version.hasTag(tagId)));
-        Stream<TagKey> dropped =
-                unsaved.droppedNames.stream().map(TagKey::of).distinct().filter(key -> !version.hasTag(key));
-        return Stream.concat(changed, dropped).sorted().toList();
-    }
-
-    /** Returns the edits of a tag of {@link #listChangedKeys}, or null if the tag must be written whole. */
-    public @Nullable EditSequence readEdits(TagKey key) {
-        int[] edits = Objects.requireNonNull(unsavedEdits).findEdits(version.findId(key));
-        return edits == null ? null : EditSequence.of(edits);
+    /** Returns what a delta file needs, for the caller to close. Afterwards {@link #getVersion} has no tag but the known users. */
+    public ChangedTags takeChanges() {
+        RangeVersion whole = version;
+        ChangedTags changes = new ChangedTags(whole.getContent());
+        version = whole.retainTags(TagSet.EMPTY);
+        whole.release();
+        return changes;
     }
 
     /** Returns the rows that a renumbering must keep: the members of the internal tags, unless hidden. */
@@ -83,13 +73,5 @@ public final class Checkpoint {
     /** Like {@link #readRows}, with their values. Returns null for a tag without values. */
     public @Nullable ValueSequence readValues(TagKey key) {
         return ValueTags.readValues(version.getContent(), version.findId(key));
-    }
-
-    /** Returns the values of the members that {@code edits} of {@link #readEdits} name, or null for a tag without values. */
-    public @Nullable ValueSequence readEditedValues(TagKey key, EditSequence edits) {
-        long handle = version.getContent().directory.getHandle(version.findId(key));
-        return ValueTags.isValueBlock(handle)
-                ? ValueSequence.of(edits.applyTo(RowSet.EMPTY), () -> ValueTags.openBlock(handle)::findValue)
-                : null;
     }
 }

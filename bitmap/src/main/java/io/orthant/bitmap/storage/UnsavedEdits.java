@@ -37,6 +37,10 @@ final class UnsavedEdits {
         return changedIds.get(tagId);
     }
 
+    boolean isRewritten(int tagId) {
+        return rewrittenIds.get(tagId);
+    }
+
     /** Returns a tag's edits as in {@link EditSequence}, or null if they do not name all changed rows. A changed value is an add. */
     int @Nullable [] findEdits(int tagId) {
         if (!isChanged(tagId)) {

@@ -127,11 +127,11 @@ class SegmentFileTest {
     void doesNotReportANewerFormatAsDamage() throws IOException {
         ByteArrayOutputStream bytes = new ByteArrayOutputStream();
         ChecksummedOutput output = new ChecksummedOutput(Channels.newChannel(bytes));
-        output.writeLong(SegmentFile.encodeHeader(4));
+        output.writeLong(SegmentFile.encodeHeader(5));
         output.finishFile();
         assertThatThrownBy(() -> loadStore(new ByteArrayFile(bytes.toByteArray())))
                 .isExactlyInstanceOf(IOException.class)
-                .hasMessageContaining("format version 4");
+                .hasMessageContaining("format version 5");
     }
 
     private byte[] saveBaseFile() throws IOException {

@@ -104,9 +104,8 @@ class Version1ConverterTest {
         }
     }
 
-    /** A peer that is not upgraded yet may get such a file as a snapshot. */
     @Test
-    void rangeWithoutAConversionKeepsVersion2() throws IOException {
+    void rangeWithoutAConversionWritesVersion4WithoutRuns() throws IOException {
         try (RangeStore store = RangeStore.create(heap, IdInterval.ALL)) {
             Stores.apply(
                     store,
@@ -116,7 +115,8 @@ class Version1ConverterTest {
             for (int checkpointCount = 0; checkpointCount < 2; checkpointCount++) {
                 Stores.finishCheckpoint(store, store.beginCheckpoint(false), 0);
                 assertThat(SegmentSource.listFiles(store).getFirst().readBytes(0, SegmentFile.HEADER_BYTES))
-                        .containsExactly('O', 'R', 'S', 'G', 2, 0, 0, 0);
+                        .containsExactly('O', 'R', 'S', 'G', 4, 0, 0, 0);
+                assertThat(SegmentSource.listFiles(store).getFirst().hasRuns()).isFalse();
             }
         }
     }

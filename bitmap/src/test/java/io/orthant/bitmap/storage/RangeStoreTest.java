@@ -85,6 +85,24 @@ class RangeStoreTest {
     }
 
     @Test
+    void updatesCopyNoTagWhileADeltaFileIsWritten() throws IOException {
+        addDenseTags(10);
+        Stores.finishCheckpoint(store, store.beginCheckpoint(false), 0);
+        apply(store, Kind.REMOVE, "t0", 0);
+        long usedBytes = heap.getUsedBytes();
+        Checkpoint checkpoint = store.beginCheckpoint(false);
+
+        try (ChangedTags changes = checkpoint.takeChanges()) {
+            for (int tag = 0; tag < 10; tag++) {
+                apply(store, Kind.REMOVE, "t" + tag, 2);
+            }
+            assertThat(heap.getUsedBytes() - usedBytes).isLessThan(BITSET_BYTES);
+            assertThat(changes.findKey()).isEqualTo(TagKey.of("t0"));
+        }
+        store.abortCheckpoint(checkpoint);
+    }
+
+    @Test
     void evictsUnreadTagsAndUpdatesThemWithoutLoading() throws IOException {
         addDenseTags(10);
         assertThat(store.evictTags(Long.MAX_VALUE)).as("unsaved tags").isZero();

@@ -97,9 +97,6 @@ final class CheckpointJob {
                 ? new PurgeState(environment.loop().getWallClockMillis(), false)
                 : persistence.getCompactionPolicy().getPurgeState(store);
         checkpoint = store.beginCheckpoint(isPurging && CompactionPolicy.gainsFromRenumbering(store));
-        // Freeing what the updates have copied meanwhile takes too long for the loop, so a worker gets the last
-        // reference.
-        checkpoint.getVersion().retain();
         fileName = segmentFiles.createName(replica.getRangeId());
         startNanos = environment.loop().getNanoTime();
     }
@@ -122,9 +119,15 @@ final class CheckpointJob {
 
     /** Returns the retained files and the new one. */
     private List<SegmentFile> writeFile() throws IOException {
-        segmentFiles.writeFile(
-                fileName,
-                output -> new CheckpointWriter(checkpoint, purgeState, output).writeFile(oldFiles, retainedCount));
+        try {
+            segmentFiles.writeFile(
+                    fileName,
+                    output -> new CheckpointWriter(checkpoint, purgeState, output).writeFile(oldFiles, retainedCount));
+        } finally {
+            // Freeing what the updates have copied meanwhile takes too long for the loop, so a worker gets the last
+            // reference.
+            checkpoint.getVersion().retain();
+        }
         SegmentFile file = segmentFiles.openFile(fileName);
         newFile = file;
         List<SegmentFile> files = new ArrayList<>(oldFiles.subList(0, retainedCount));
