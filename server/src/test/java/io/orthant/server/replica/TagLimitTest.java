@@ -7,7 +7,6 @@ import io.orthant.bitmap.ids.IdSet;
 import io.orthant.bitmap.ids.UpdateBatch;
 import io.orthant.bitmap.ids.UpdateBatch.Kind;
 import io.orthant.bitmap.rows.RowDictionary;
-import io.orthant.bitmap.storage.RangeVersion;
 import io.orthant.server.replica.protocol.ReplicaMessages.LimitReport;
 import io.orthant.server.replica.range.Operation;
 import io.orthant.server.replica.range.Outcome;
@@ -17,7 +16,9 @@ import io.orthant.server.replica.tags.TagStep;
 import io.orthant.server.simulated.ReplicaData;
 import io.orthant.server.transport.Transport;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -141,24 +142,28 @@ class TagLimitTest extends AdmissionFixture {
 
     /** Background work that held the ranges' versions would make each update copy what it edits. */
     @Test
-    void noBackgroundWorkMakesUpdatesCopyNearTheLimit() {
+    void noRecurringWorkMakesUpdatesCopyNearTheLimit() {
         assertThat(addTags("t:", 0, 16_000)).isEqualTo(Outcome.DONE);
         assertThat(addTags("t:", 16_000, 16_000)).isEqualTo(Outcome.DONE);
         split(1);
         simulation.runFor(Duration.ofSeconds(30));
 
         // Each fork of a version has its own row dictionary.
-        RowDictionary rows = ReplicaData.getData(hosts.get("n3").findReplica(0)).getDictionary();
+        Set<RowDictionary> rowDictionaries = new HashSet<>();
 
-        for (int step = 0; step < 2_000; step++) {
+        for (int step = 1; step <= 3_000; step++) {
             startOperation("n1", 0, createUpdate(Kind.ADD, "new:", step, 1));
-            simulation.runFor(Duration.ofMillis(1));
+            simulation.runFor(Duration.ofMillis(step % 200 == 0 ? 100 : 1));
+            if (step % 200 == 0) {
+                rowDictionaries.add(
+                        ReplicaData.getData(hosts.get("n3").findReplica(0)).getDictionary());
+            }
         }
-        simulation.runFor(Duration.ofMillis(500));
 
-        RangeVersion version = ReplicaData.getData(hosts.get("n3").findReplica(0));
-        assertThat(version.listKeys("new:")).hasSize(2_000);
-        assertThat(version.getDictionary()).isSameAs(rows);
+        assertThat(ReplicaData.getData(hosts.get("n3").findReplica(0)).listKeys("new:"))
+                .hasSize(3_000);
+        // One checkpoint, and the comparison of digests that starts once a minute, may each cause a fork.
+        assertThat(rowDictionaries).hasSizeLessThanOrEqualTo(3);
     }
 
     @Test
