@@ -21,22 +21,13 @@ import io.orthant.server.replica.maintenance.Checkpointer;
 import io.orthant.server.replica.maintenance.Defragmenter;
 import io.orthant.server.replica.maintenance.Evictor;
 import io.orthant.server.replica.maintenance.IntegrityChecker;
-import io.orthant.server.replica.protocol.ReplicaMessages.ChunkRequest;
-import io.orthant.server.replica.protocol.ReplicaMessages.ChunkResponse;
 import io.orthant.server.replica.protocol.ReplicaMessages.CommittedHistory;
 import io.orthant.server.replica.protocol.ReplicaMessages.ConversionReport;
 import io.orthant.server.replica.protocol.ReplicaMessages.Envelope;
 import io.orthant.server.replica.protocol.ReplicaMessages.LimitReport;
 import io.orthant.server.replica.protocol.ReplicaMessages.RaftFrame;
-import io.orthant.server.replica.protocol.ReplicaMessages.ReachabilityQuery;
-import io.orthant.server.replica.protocol.ReplicaMessages.ReachabilityReply;
-import io.orthant.server.replica.protocol.ReplicaMessages.RemovalQuery;
 import io.orthant.server.replica.protocol.ReplicaMessages.ReplicaMissing;
 import io.orthant.server.replica.protocol.ReplicaMessages.ReplicaRemoved;
-import io.orthant.server.replica.protocol.ReplicaMessages.SnapshotOffer;
-import io.orthant.server.replica.protocol.ReplicaMessages.StateDigestReport;
-import io.orthant.server.replica.protocol.ReplicaMessages.StopAcknowledgement;
-import io.orthant.server.replica.protocol.ReplicaMessages.StopNotice;
 import io.orthant.server.replica.protocol.ReplicaMessages.TagClaimRequest;
 import io.orthant.server.replica.protocol.ReplicaMessages.VoterReport;
 import io.orthant.server.replica.range.LocalReplica;
@@ -87,7 +78,7 @@ public final class ReplicaHost implements ReplicaRegistry {
     private static final long DISK_STALL_NANOS = TimeUnit.SECONDS.toNanos(1);
 
     /** The number of replicas up to which every tick scans them all for maintenance work. */
-    private static final int MIN_SCANNED_REPLICAS_PER_TICK = 64;
+    private static final int MIN_SCANNED_REPLICAS_PER_TICK = 32;
 
     private final Environment environment;
     private final TickScheduler tickScheduler = new TickScheduler(this);
@@ -95,8 +86,6 @@ public final class ReplicaHost implements ReplicaRegistry {
     private final MemoryBudget memory;
     private final SegmentFiles segmentFiles;
     private final Checkpointer checkpointer;
-    private final Evictor evictor;
-    private final Defragmenter defragmenter;
     private final ApplyQueue applyQueue;
     private final SnapshotSender snapshotSender;
     private final SnapshotReceiver snapshotReceiver;
@@ -108,6 +97,8 @@ public final class ReplicaHost implements ReplicaRegistry {
     private final SilentVoterHandler silentVoterHandler;
     private final NavigableMap<Long, Replica> replicas = new TreeMap<>();
     private final List<Consumer<LocalReplica>> changeListeners = new ArrayList<>();
+    private final List<Runnable> handlerRegistrations = new ArrayList<>();
+    private final List<Runnable> tickTasks = new ArrayList<>();
     private final List<Runnable> startTasks = new ArrayList<>();
     private List<Replica> flushQueue = new ArrayList<>();
     private long clusterId;
@@ -130,10 +121,10 @@ public final class ReplicaHost implements ReplicaRegistry {
                 environment.heapBytes(), environment.nativeHeap().getTagDictionary());
         segmentFiles = new SegmentFiles(environment, this::discardReplicasUsing);
         checkpointer = new Checkpointer(this, environment, memory);
-        evictor = new Evictor(environment, checkpointer::requestCheckpoint);
-        defragmenter = new Defragmenter(environment);
+        var _ = new Evictor(this, checkpointer::requestCheckpoint);
+        var _ = new Defragmenter(this);
         applyQueue = new ApplyQueue(environment.workers(), environment.loop());
-        snapshotSender = new SnapshotSender(environment, transport, segmentFiles, checkpointer);
+        snapshotSender = new SnapshotSender(this, segmentFiles, checkpointer);
         snapshotReceiver = new SnapshotReceiver(this, environment);
         integrityChecker = new IntegrityChecker(this, environment);
         recovery = new ReplicaRecovery(this, checkpointer, segmentFiles);
@@ -189,19 +180,10 @@ public final class ReplicaHost implements ReplicaRegistry {
             }
         });
         registerHandler(ReplicaMissing.class, this::handleMissingReplica);
-        registerHandler(ReplicaRemoved.class, (_, removal) -> removalChecker.handleRemoval(removal));
-        registerHandler(RemovalQuery.class, removalChecker::handleQuery);
-        registerHandler(SnapshotOffer.class, snapshotReceiver::handleOffer);
-        registerHandler(ChunkRequest.class, snapshotSender::handleChunkRequest);
-        registerHandler(ChunkResponse.class, (_, chunk) -> snapshotReceiver.handleChunk(chunk));
-        registerHandler(StateDigestReport.class, (_, report) -> integrityChecker.handleReport(report));
         registerHandler(LimitReport.class, memory.getLimitExchange()::handleReport);
         registerHandler(
                 TagClaimRequest.class, (nodeId, _) -> memory.getLimitExchange().handleTagClaimRequest(nodeId));
-        registerHandler(ReachabilityQuery.class, silentVoterHandler::handleQuery);
-        registerHandler(ReachabilityReply.class, silentVoterHandler::handleReply);
-        registerHandler(StopNotice.class, (nodeId, _) -> silentVoterHandler.handleStopNotice(nodeId));
-        registerHandler(StopAcknowledgement.class, (nodeId, _) -> silentVoterHandler.handleStopAcknowledgement(nodeId));
+        handlerRegistrations.forEach(Runnable::run);
         transport.register(VoterReport.class, voterReporter::handleReport);
         transport.addDisconnectListener(this::handleDisconnect);
         ConversionBarrier barrier =
@@ -341,6 +323,7 @@ public final class ReplicaHost implements ReplicaRegistry {
 
     @Override
     public void announceChange(Replica replica) {
+        memory.getLimitExchange().invalidateMembers();
         changeListeners.forEach(listener -> listener.accept(replica));
     }
 
@@ -430,12 +413,28 @@ public final class ReplicaHost implements ReplicaRegistry {
         environment.metrics().counter("orthant.replica.damaged").increment((double) replicaCount);
     }
 
-    private <M extends Record> void registerHandler(Class<M> messageType, Transport.Handler<M> handler) {
-        transport.register(messageType, (nodeId, message) -> {
+    @Override
+    public <M extends Record> void registerHandler(Class<M> messageType, Transport.Handler<M> handler) {
+        // The transport belongs to the event loop, and the constructors run on another thread.
+        handlerRegistrations.add(() -> transport.register(messageType, (nodeId, message) -> {
             if (isStarted) {
                 handler.handleMessage(nodeId, message);
             }
+        }));
+    }
+
+    @Override
+    public void repeatTask(int periodTicks, Runnable task) {
+        tickTasks.add(() -> {
+            if (tickCount % periodTicks == 0) {
+                task.run();
+            }
         });
+    }
+
+    @Override
+    public boolean isDiskStalled() {
+        return getStore().getStallNanos() > DISK_STALL_NANOS;
     }
 
     /** Writes the whole state as the first batch of a new log file, which makes all that was read durable. */
@@ -562,31 +561,25 @@ public final class ReplicaHost implements ReplicaRegistry {
     }
 
     private void tickReplicas() {
-        boolean isDiskStalled = getStore().getStallNanos() > DISK_STALL_NANOS;
         if (!isFrozen()) {
-            tickScheduler.tickReplicas(isDiskStalled || isStopping);
+            tickScheduler.tickReplicas(isDiskStalled() || isStopping);
         }
-        snapshotSender.tick(tickScheduler.getActiveReplicas());
         if (takeScanCredit()) {
             checkpointer.startCheckpoints();
         }
         memory.getLimitExchange().tick(environment, transport, replicas.values());
-        evictor.startSweepIfDue(replicas.values());
-        defragmenter.startRoundIfDue(replicas.values());
+        tickTasks.forEach(Runnable::run);
         if (tickCount++ % ReplicaTicks.TICKS_PER_SECOND == 0) {
             tickScheduler.setClusterSize(clusterNodeIds.get().size());
-            witnessNotifier.reportPosition();
-            voterReporter.checkReplicas(replicas.values(), isDiskStalled);
-            silentVoterHandler.queryLinks();
             memory.checkFreeDiskSpace(environment);
             Objects.requireNonNull(metrics).update(replicas.values(), getStore(), memory);
         }
     }
 
-    /** Scans all replicas in every tick while all are active, and about once a second while all are quiescent. */
+    /** Scans all replicas in every tick while all are active, and every two seconds while all are quiescent. */
     private boolean takeScanCredit() {
         scanCredit += tickScheduler.getActiveReplicas().size()
-                + Math.max(MIN_SCANNED_REPLICAS_PER_TICK, replicas.size() / ReplicaTicks.TICKS_PER_SECOND);
+                + Math.max(MIN_SCANNED_REPLICAS_PER_TICK, replicas.size() / (2 * ReplicaTicks.TICKS_PER_SECOND));
         if (scanCredit < replicas.size() && memory.getUsedBytes() <= memory.getCheckpointThreshold()) {
             return false;
         }

@@ -46,6 +46,8 @@ public final class Controller {
 
     private static final long PERIOD_NANOS_PER_NODE = TimeUnit.MILLISECONDS.toNanos(1);
 
+    private static final long PERIOD_NANOS_PER_RANGE = TimeUnit.MICROSECONDS.toNanos(600);
+
     /** While commands are pending, progress triggers a round after this fraction of the period. */
     private static final int PROMPT_ROUNDS_PER_PERIOD = 20;
 
@@ -198,7 +200,11 @@ public final class Controller {
     }
 
     private long getPeriodNanos() {
-        return Math.max(MIN_PERIOD_NANOS, directory.getNodes().size() * PERIOD_NANOS_PER_NODE);
+        return Math.max(
+                MIN_PERIOD_NANOS,
+                Math.max(
+                        directory.getNodes().size() * PERIOD_NANOS_PER_NODE,
+                        directory.getRoutes().getRoutes(IdInterval.ALL).size() * PERIOD_NANOS_PER_RANGE));
     }
 
     private void scheduleRound() {

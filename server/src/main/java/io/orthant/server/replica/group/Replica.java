@@ -109,6 +109,9 @@ public final class Replica implements LocalReplica {
     private boolean isClosed;
     private boolean isQuiescent;
 
+    /** Placement reads the status of every replica several times per second. Each input clears it. */
+    private @Nullable ReplicaStatus quiescentStatus;
+
     /** Bounds only shrink, and no snapshot creates a replica inside those of a replica that attests. */
     private boolean mayHaveStaleBounds = true;
 
@@ -247,6 +250,15 @@ public final class Replica implements LocalReplica {
 
     @Override
     public ReplicaStatus getStatus() {
+        if (quiescentStatus != null && quiescentStatus.evaluationNanos() == evaluationNanos.sum()) {
+            return quiescentStatus;
+        }
+        ReplicaStatus status = createStatus();
+        quiescentStatus = isQuiescent ? status : null;
+        return status;
+    }
+
+    private ReplicaStatus createStatus() {
         Leader leader = raft.getLeaderRole();
         List<String> inSyncNodeIds = getDescriptor().configuration().members().stream()
                 .filter(member -> leader != null && leader.isInSync(member.replicaId()))
@@ -492,6 +504,7 @@ public final class Replica implements LocalReplica {
     }
 
     public void scheduleFlush() {
+        quiescentStatus = null;
         if (!isFlushScheduled && !isClosed) {
             isFlushScheduled = true;
             host.scheduleFlush(this);

@@ -3,6 +3,7 @@ package io.orthant.server.replica.group;
 import io.orthant.server.replica.range.LocalReplicas;
 import io.orthant.server.replica.range.RangeImage;
 import io.orthant.server.replica.state.RangeState;
+import io.orthant.server.transport.Transport;
 import java.util.Collection;
 import org.jspecify.annotations.Nullable;
 
@@ -17,6 +18,15 @@ public interface ReplicaRegistry extends LocalReplicas, Replica.Host {
 
     @Override
     boolean isWarmingUp();
+
+    /** {@code handler} receives the messages that arrive once the replicas have started. A service calls it in its constructor. */
+    <M extends Record> void registerHandler(Class<M> messageType, Transport.Handler<M> handler);
+
+    /** Runs {@code task} every {@code periodTicks} once the replicas have started. A service calls it in its constructor. */
+    void repeatTask(int periodTicks, Runnable task);
+
+    /** Returns whether an fsync of the log has been in progress for far longer than on a busy disk. */
+    boolean isDiskStalled();
 
     /** See {@code ReplicaRecovery#setFrozen}. */
     boolean isFrozen();

@@ -12,6 +12,7 @@ import io.orthant.server.runtime.Environment;
 import io.orthant.server.transport.Transport;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -62,6 +63,8 @@ public final class LimitExchange {
     private final Set<String> claimRecipientNodeIds = new TreeSet<>();
     private String ownNodeId = "";
     private int leaderCount = 1;
+    private List<String> peerNodeIds = List.of();
+    private boolean areMembersStale = true;
     private LimitReport sentReport = UNLIMITED;
     private boolean wasNearLimit;
     private long tickCount;
@@ -78,12 +81,9 @@ public final class LimitExchange {
         tickCount++;
         reportsByNodeId.values().removeIf(received -> tickCount - received.tick() > EXPIRY_TICKS);
         ownNodeId = environment.nodeId();
-        leaderCount = (int) replicas.stream()
-                .filter(replica -> replica.getDescriptor().getRangeId() != RangeDescriptor.SYSTEM_RANGE_ID)
-                .map(LocalReplica::getLeaderNodeId)
-                .filter(Objects::nonNull)
-                .distinct()
-                .count();
+        if (areMembersStale || tickCount % EXPIRY_TICKS == 0) {
+            updateMembers(replicas);
+        }
         tagClaim.tick();
         claimRecipientNodeIds.forEach(
                 nodeId -> transport.send(nodeId, Transport.Lane.INTERACTIVE, new TagClaimRequest()));
@@ -102,13 +102,29 @@ public final class LimitExchange {
         wasNearLimit = isNearLimit;
         if (hasUrgentChange || (isReporting && tickCount % REPORT_TICKS == 0)) {
             sentReport = report;
-            replicas.stream()
-                    .flatMap(replica -> replica.getLatestConfiguration().members().stream())
-                    .map(Member::nodeId)
-                    .filter(nodeId -> !nodeId.equals(environment.nodeId()))
-                    .distinct()
-                    .forEach(nodeId -> transport.send(nodeId, Transport.Lane.INTERACTIVE, report));
+            peerNodeIds.forEach(nodeId -> transport.send(nodeId, Transport.Lane.INTERACTIVE, report));
         }
+    }
+
+    /** Reports that a replica was created, or that its leader or its members have changed. */
+    public void invalidateMembers() {
+        areMembersStale = true;
+    }
+
+    private void updateMembers(Collection<? extends LocalReplica> replicas) {
+        areMembersStale = false;
+        leaderCount = (int) replicas.stream()
+                .filter(replica -> replica.getDescriptor().getRangeId() != RangeDescriptor.SYSTEM_RANGE_ID)
+                .map(LocalReplica::getLeaderNodeId)
+                .filter(Objects::nonNull)
+                .distinct()
+                .count();
+        peerNodeIds = replicas.stream()
+                .flatMap(replica -> replica.getLatestConfiguration().members().stream())
+                .map(Member::nodeId)
+                .filter(nodeId -> !nodeId.equals(ownNodeId))
+                .distinct()
+                .toList();
     }
 
     /** Returns the strictest of the limits of this node and of the live members of {@code configuration}. */

@@ -2,6 +2,7 @@ package io.orthant.server.replica.maintenance;
 
 import io.orthant.bitmap.memory.NativeHeap;
 import io.orthant.server.replica.group.Replica;
+import io.orthant.server.replica.group.ReplicaRegistry;
 import io.orthant.server.runtime.Environment;
 import io.orthant.server.runtime.Workers.Priority;
 import java.util.ArrayDeque;
@@ -40,14 +41,15 @@ public final class Defragmenter {
     /** The loop and one worker at a time take turns with it. */
     private boolean isReplicaFinished;
 
-    public Defragmenter(Environment environment) {
-        this.environment = environment;
+    public Defragmenter(ReplicaRegistry host) {
+        environment = host.getEnvironment();
         heap = environment.nativeHeap();
         nextRoundNanos = environment.loop().getNanoTime();
         windowEndNanos = nextRoundNanos;
+        host.repeatTask(1, () -> startRoundIfDue(host.getReplicas()));
     }
 
-    public void startRoundIfDue(Collection<Replica> replicas) {
+    private void startRoundIfDue(Collection<Replica> replicas) {
         long neededBytes = updatePeakBytes();
         if (!isRunning
                 && environment.loop().getNanoTime() - nextRoundNanos >= 0

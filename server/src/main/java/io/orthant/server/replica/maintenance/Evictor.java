@@ -1,6 +1,7 @@
 package io.orthant.server.replica.maintenance;
 
 import io.orthant.server.replica.group.Replica;
+import io.orthant.server.replica.group.ReplicaRegistry;
 import io.orthant.server.runtime.Environment;
 import java.util.ArrayDeque;
 import java.util.Collection;
@@ -25,13 +26,14 @@ public final class Evictor {
     /** The bytes that the running sweep has evicted. The loop and one worker at a time take turns with it. */
     private long evictedBytes;
 
-    public Evictor(Environment environment, Consumer<Replica> checkpointRequester) {
-        this.environment = environment;
+    public Evictor(ReplicaRegistry host, Consumer<Replica> checkpointRequester) {
+        environment = host.getEnvironment();
         this.checkpointRequester = checkpointRequester;
         nextSweepNanos = environment.loop().getNanoTime();
+        host.repeatTask(1, () -> startSweepIfDue(host.getReplicas()));
     }
 
-    public void startSweepIfDue(Collection<Replica> replicas) {
+    private void startSweepIfDue(Collection<Replica> replicas) {
         if (!isSweeping && getExcessBytes() > 0 && environment.loop().getNanoTime() - nextSweepNanos >= 0) {
             isSweeping = true;
             evictedBytes = 0;

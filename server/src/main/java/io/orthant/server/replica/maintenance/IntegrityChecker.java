@@ -48,6 +48,7 @@ public final class IntegrityChecker {
     public IntegrityChecker(ReplicaRegistry host, Environment environment) {
         this.host = host;
         this.environment = environment;
+        host.registerHandler(StateDigestReport.class, (_, report) -> handleReport(report));
     }
 
     public void start() {
@@ -88,7 +89,7 @@ public final class IntegrityChecker {
     }
 
     /** Each replica judges only itself: it is rebuilt if a majority of the voters agrees on another digest. */
-    public void handleReport(StateDigestReport report) {
+    private void handleReport(StateDigestReport report) {
         Replica replica = host.findReplica(report.rangeId());
         if (replica == null) {
             return;

@@ -24,6 +24,8 @@ public final class RemovalChecker {
 
     public RemovalChecker(ReplicaRegistry host) {
         this.host = host;
+        host.registerHandler(ReplicaRemoved.class, (_, removal) -> handleRemoval(removal));
+        host.registerHandler(RemovalQuery.class, this::handleQuery);
     }
 
     /** Returns whether {@code history} certainly lacks an entry that {@code replica} has committed. */
@@ -44,7 +46,7 @@ public final class RemovalChecker {
         }
     }
 
-    public void handleQuery(String senderNodeId, RemovalQuery query) {
+    private void handleQuery(String senderNodeId, RemovalQuery query) {
         Replica replica = host.findReplica(query.rangeId());
         if (replica != null && replica.getDescriptor().configuration().hasRemoved(query.replicaId())) {
             host.getTransport().send(senderNodeId, Transport.Lane.REPLICATION, replica.createRemoval());

@@ -62,6 +62,8 @@ public final class SnapshotReceiver {
         this.environment = environment;
         nextRequestNanos = environment.loop().getNanoTime();
         nextWarningNanos = nextRequestNanos;
+        host.registerHandler(SnapshotOffer.class, this::handleOffer);
+        host.registerHandler(ChunkResponse.class, (_, chunk) -> handleChunk(chunk));
     }
 
     /** Notes an append for a replica that is missing, or whose identity the configuration does not name. */
@@ -70,7 +72,7 @@ public final class SnapshotReceiver {
                 rangeId, new LeaderContact(leaderNodeId, environment.loop().getNanoTime()));
     }
 
-    public void handleOffer(String senderNodeId, SnapshotOffer offer) {
+    private void handleOffer(String senderNodeId, SnapshotOffer offer) {
         long rangeId = offer.image().descriptor().getRangeId();
         host.getStore().releaseOutdatedReplica(offer.image().descriptor());
         if (!transfers.containsKey(rangeId)
@@ -126,7 +128,7 @@ public final class SnapshotReceiver {
         return false;
     }
 
-    public void handleChunk(ChunkResponse response) {
+    private void handleChunk(ChunkResponse response) {
         for (Transfer transfer : List.copyOf(transfers.values())) {
             if (transfer.transferId == response.transferId()) {
                 transfer.handleChunk(response);

@@ -5,6 +5,7 @@ import io.orthant.bitmap.segment.SegmentFile;
 import io.orthant.raft.Leader;
 import io.orthant.raft.Member;
 import io.orthant.server.replica.group.Replica;
+import io.orthant.server.replica.group.ReplicaRegistry;
 import io.orthant.server.replica.maintenance.Checkpointer;
 import io.orthant.server.replica.protocol.ReplicaMessages.ChunkRequest;
 import io.orthant.server.replica.protocol.ReplicaMessages.ChunkResponse;
@@ -69,15 +70,16 @@ public final class SnapshotSender {
     private final Map<String, OfferPacer> pacersByNodeId = new HashMap<>();
     private final Map<Long, Set<Member>> waitingForImage = new HashMap<>();
 
-    public SnapshotSender(
-            Environment environment, Transport transport, SegmentFiles segmentFiles, Checkpointer checkpointer) {
-        this.environment = environment;
-        this.transport = transport;
+    public SnapshotSender(ReplicaRegistry host, SegmentFiles segmentFiles, Checkpointer checkpointer) {
+        environment = host.getEnvironment();
+        transport = host.getTransport();
         this.segmentFiles = segmentFiles;
         this.checkpointer = checkpointer;
+        host.registerHandler(ChunkRequest.class, this::handleChunkRequest);
+        host.repeatTask(1, () -> offerDueSnapshots(host.getTickScheduler().getActiveReplicas()));
     }
 
-    public void tick(Collection<Replica> replicas) {
+    private void offerDueSnapshots(Collection<Replica> replicas) {
         long nowNanos = environment.loop().getNanoTime();
         for (Pin pin : List.copyOf(pins.values())) {
             if (nowNanos - pin.usedNanos() > PIN_NANOS) {
@@ -127,7 +129,7 @@ public final class SnapshotSender {
         }
     }
 
-    public void handleChunkRequest(String nodeId, ChunkRequest request) {
+    private void handleChunkRequest(String nodeId, ChunkRequest request) {
         recordTransfer(nodeId, request);
         Pin pin = pins.get(request.fileName());
         long offset = request.offset();

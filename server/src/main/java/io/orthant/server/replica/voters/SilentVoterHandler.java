@@ -5,6 +5,7 @@ import io.orthant.raft.Member;
 import io.orthant.raft.RaftNode;
 import io.orthant.server.replica.group.RaftChannel;
 import io.orthant.server.replica.group.Replica;
+import io.orthant.server.replica.group.ReplicaRegistry;
 import io.orthant.server.replica.protocol.ReplicaMessages.ReachabilityQuery;
 import io.orthant.server.replica.protocol.ReplicaMessages.ReachabilityReply;
 import io.orthant.server.replica.protocol.ReplicaMessages.StopAcknowledgement;
@@ -46,20 +47,24 @@ public final class SilentVoterHandler {
     private long nextTransferNanos;
 
     /** @param replicas a live view */
-    public SilentVoterHandler(Replica.Host host, Collection<Replica> replicas) {
+    public SilentVoterHandler(ReplicaRegistry host, Collection<Replica> replicas) {
         this.host = host;
         this.replicas = replicas;
         loop = host.getEnvironment().loop();
         nextTransferNanos = loop.getNanoTime();
+        host.registerHandler(ReachabilityQuery.class, this::handleQuery);
+        host.registerHandler(ReachabilityReply.class, this::handleReply);
+        host.registerHandler(StopNotice.class, (nodeId, _) -> handleStopNotice(nodeId));
+        host.registerHandler(StopAcknowledgement.class, (nodeId, _) -> handleStopAcknowledgement(nodeId));
+        host.repeatTask(ReplicaTicks.TICKS_PER_SECOND, this::queryLinks);
     }
 
-    /** Must be called each second. */
-    public void queryLinks() {
+    private void queryLinks() {
         if (loop.getNanoTime() - nextTransferNanos < 0) {
             return;
         }
         Set<Link> links = new LinkedHashSet<>();
-        replicas.forEach(replica -> links.addAll(listUsefulLinks(replica)));
+        host.getTickScheduler().getActiveReplicas().forEach(replica -> links.addAll(listUsefulLinks(replica)));
         for (Link link : links) {
             host.getTransport()
                     .send(
@@ -69,13 +74,13 @@ public final class SilentVoterHandler {
         }
     }
 
-    public void handleQuery(String senderNodeId, ReachabilityQuery query) {
+    private void handleQuery(String senderNodeId, ReachabilityQuery query) {
         if (!host.getChannel().isSilent(query.nodeId())) {
             host.getTransport().send(senderNodeId, Transport.Lane.INTERACTIVE, new ReachabilityReply(query.nodeId()));
         }
     }
 
-    public void handleReply(String senderNodeId, ReachabilityReply reply) {
+    private void handleReply(String senderNodeId, ReachabilityReply reply) {
         for (Replica replica : replicas) {
             if (listUsefulLinks(replica).contains(new Link(senderNodeId, reply.nodeId()))) {
                 replica.transferLeadership(senderNodeId);
@@ -84,12 +89,12 @@ public final class SilentVoterHandler {
         }
     }
 
-    public void handleStopNotice(String senderNodeId) {
+    private void handleStopNotice(String senderNodeId) {
         host.getChannel().recordStopNotice(senderNodeId);
         host.getTransport().send(senderNodeId, Transport.Lane.INTERACTIVE, new StopAcknowledgement());
     }
 
-    public void handleStopAcknowledgement(String senderNodeId) {
+    private void handleStopAcknowledgement(String senderNodeId) {
         answeredNodeIds.add(senderNodeId);
     }
 

@@ -8,9 +8,11 @@ import io.orthant.raft.Identity;
 import io.orthant.raft.Member;
 import io.orthant.raft.RaftNode;
 import io.orthant.server.replica.group.Replica;
+import io.orthant.server.replica.group.ReplicaRegistry;
 import io.orthant.server.replica.protocol.ReplicaMessages.BlockedRange;
 import io.orthant.server.replica.protocol.ReplicaMessages.VoterProblem;
 import io.orthant.server.replica.protocol.ReplicaMessages.VoterReport;
+import io.orthant.server.replica.range.ReplicaTicks;
 import io.orthant.server.runtime.EventLoop;
 import io.orthant.server.transport.Transport;
 import java.util.ArrayList;
@@ -55,14 +57,16 @@ public final class VoterReporter {
     private Map<String, List<Long>> loggedRangeIds = Map.of();
     private long checkCount;
 
-    public VoterReporter(Replica.Host host, Supplier<List<String>> clusterNodeIds) {
+    public VoterReporter(ReplicaRegistry host, Supplier<List<String>> clusterNodeIds) {
         this.host = host;
         this.clusterNodeIds = clusterNodeIds;
         loop = host.getEnvironment().loop();
+        host.repeatTask(
+                ReplicaTicks.TICKS_PER_SECOND,
+                () -> checkReplicas(host.getTickScheduler().getActiveReplicas(), host.isDiskStalled()));
     }
 
-    /** Must be called each second. */
-    public void checkReplicas(Collection<Replica> replicas, boolean isDiskStalled) {
+    private void checkReplicas(Collection<Replica> replicas, boolean isDiskStalled) {
         Map<Replica, Integer> checkCounts = new HashMap<>();
         List<BlockedRange> blockedRanges = new ArrayList<>();
         Map<String, List<Long>> rangeIdsByText = new TreeMap<>();

@@ -1,6 +1,7 @@
 package io.orthant.server.replica.voters;
 
 import io.orthant.server.replica.group.Replica;
+import io.orthant.server.replica.group.ReplicaRegistry;
 import io.orthant.server.replica.range.ReplicaTicks;
 import java.util.Collection;
 import java.util.Collections;
@@ -24,10 +25,11 @@ public final class WitnessNotifier {
     private final Supplier<List<String>> sortedNodeIds;
 
     /** @param replicas a live view */
-    public WitnessNotifier(Replica.Host host, Collection<Replica> replicas, Supplier<List<String>> sortedNodeIds) {
+    public WitnessNotifier(ReplicaRegistry host, Collection<Replica> replicas, Supplier<List<String>> sortedNodeIds) {
         this.host = host;
         this.replicas = replicas;
         this.sortedNodeIds = sortedNodeIds;
+        host.repeatTask(ReplicaTicks.TICKS_PER_SECOND, this::reportPosition);
     }
 
     /** Runs {@code callback} once all witnesses have reported what they saw of this disk, or after a timeout. */
@@ -35,8 +37,7 @@ public final class WitnessNotifier {
         pollEchoes(START_TIMEOUT_TICKS, callback);
     }
 
-    /** Call it once a second. */
-    public void reportPosition() {
+    private void reportPosition() {
         listWitnesses().forEach(host.getChannel()::reportPosition);
         host.getStore().writePeerPositions();
     }
