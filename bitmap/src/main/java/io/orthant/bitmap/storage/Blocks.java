@@ -162,7 +162,7 @@ final class Blocks {
 
     /** Returns the index that {@code row} would have among the values {@code [start, end)} of its tile if they were evenly spread. */
     static int estimateIndex(int start, int end, int row) {
-        return start + (int) ((long) (end - start) * (char) row >>> TILE_BITS);
+        return start + (int) (((long) (end - start) * (char) row) >>> TILE_BITS);
     }
 
     /** Returns the index of the value, row or run that holds {@code row}, or the complement of its insertion point. */

@@ -30,6 +30,14 @@ public final class ServerJvmOptions {
      */
     private static final double SOFT_HEAP_SHARE = 0.65;
 
+    /** Tags lie outside the heap, so a larger machine needs no quarter of its memory for it (journal/sparse-storage-format.md). */
+    private static final long USUAL_HEAP_BYTES = 2L << 30;
+
+    /** The JVM's default is a quarter of the memory, so this leaves a sixteenth. */
+    private static final int DEFAULT_HEAP_DIVISOR = 4;
+
+    private static final Pattern HEAP_SIZE_OPTION = Pattern.compile("-Xm[xs]|-XX:(Max|Min|Initial)(HeapSize|RAM\\w+)=");
+
     /** Other options, such as an agent or a log file, must not take effect twice. */
     private static final Pattern HEAP_OPTION =
             Pattern.compile("-Xm[xs].*|-XX:(Max|Min|Initial)(HeapSize|RAM\\w*)=.*|-XX:[+-]UseContainerSupport");
@@ -56,10 +64,17 @@ public final class ServerJvmOptions {
 
     /** Returns the options that precede {@code userOptions}. */
     static List<String> selectOptions(List<String> userOptions) throws IOException {
-        long heapBytes = getHeapBytes(userOptions);
-        List<String> userCollectors = Stream.concat(
+        List<String> allOptions = Stream.concat(
                         userOptions.stream(),
                         OPTION_VARIABLES.stream().map(System::getenv).filter(Objects::nonNull))
+                .toList();
+        long jvmHeapBytes = getHeapBytes(userOptions);
+        long heapBytes = allOptions.stream().anyMatch(HEAP_SIZE_OPTION.asPredicate())
+                ? jvmHeapBytes
+                : Math.min(jvmHeapBytes, Math.max(USUAL_HEAP_BYTES, jvmHeapBytes / DEFAULT_HEAP_DIVISOR));
+        Stream<String> hardLimit =
+                heapBytes < jvmHeapBytes ? Stream.of("-Xmx" + (heapBytes >> 20) + "m") : Stream.empty();
+        List<String> userCollectors = allOptions.stream()
                 .flatMap(options -> COLLECTOR_OPTION.matcher(options).results())
                 .map(match -> match.group(1))
                 .toList();
@@ -78,7 +93,8 @@ public final class ServerJvmOptions {
                     .filter(line -> line.startsWith("-"))
                     .filter(line -> userCollectors.isEmpty()
                             || !COLLECTOR_OPTION.matcher(line).matches());
-            return Stream.concat(softLimit, fileOptions).toList();
+            return Stream.concat(Stream.concat(softLimit, hardLimit), fileOptions)
+                    .toList();
         }
     }
 

@@ -37,6 +37,24 @@ class ServerJvmOptionsTest {
     }
 
     @ParameterizedTest
+    @CsvSource({
+        "-XX:MaxRAM=8g, ''",
+        "-XX:MaxRAM=16g, -Xmx2048m",
+        "-XX:MaxRAM=32g, -Xmx2048m",
+        "-XX:MaxRAM=128g, -Xmx8192m",
+        "-XX:MaxRAM=32g -Xmx8g, ''",
+        "-XX:MaxRAM=32g -Xms4g, ''",
+        "-XX:MaxRAM=32g -XX:MaxRAMPercentage=50, ''"
+    })
+    void limitsTheDefaultHeapOfALargeMachine(String userOptions, String expectedOption) throws IOException {
+        assertThat(ServerJvmOptions.selectOptions(List.of(userOptions.split(" "))).stream()
+                        .filter(option -> option.startsWith("-Xmx"))
+                        .findFirst()
+                        .orElse(""))
+                .isEqualTo(expectedOption);
+    }
+
+    @ParameterizedTest
     @CsvSource({"-Xmx128m, 1m", "-Xmx224m, 1m", "-Xmx256m, 4m", "-Xmx512m, 4m"})
     void selectsTheRegionSizeByTheHeapSize(String heapOption, String regionSize) throws IOException {
         assertThat(ServerJvmOptions.selectOptions(List.of(heapOption)))

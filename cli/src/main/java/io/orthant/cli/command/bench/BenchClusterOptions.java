@@ -17,10 +17,10 @@ import picocli.CommandLine.Option;
 
 /** The options that describe the cluster of {@code bench local}, and its start. */
 final class BenchClusterOptions {
-    /** The nodes of the analyst profiles have 8 cores and 32 GiB, of which the heap gets a quarter. */
+    /** The nodes of the analyst profiles have 8 cores and 32 GiB, of which the heap gets a sixteenth. */
     private static final int ANALYST_CORE_COUNT = 8;
 
-    private static final String ANALYST_HEAP = "8g";
+    private static final String ANALYST_HEAP = "2g";
 
     @Option(
             names = "--data-dir",
