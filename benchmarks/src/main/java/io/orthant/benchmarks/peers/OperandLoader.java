@@ -3,6 +3,7 @@ package io.orthant.benchmarks.peers;
 import io.orthant.bitmap.kernel.Bitsets;
 import io.orthant.bitmap.kernel.Memory;
 import io.orthant.bitmap.kernel.Prefetcher;
+import io.orthant.bitmap.memory.MemoryAccount;
 import io.orthant.bitmap.storage.RangeVersion;
 import io.orthant.bitmap.storage.TagKey;
 import io.orthant.bitmap.storage.TagView;
@@ -36,16 +37,16 @@ record OperandLoader(OrthantEngine orthant, Prefetcher prefetcher) implements En
     }
 
     private long loadOperands(PeerQuery query) {
-        TagKey[] keys = query.streamTags()
-                .mapToObj(orthant.getTagNames())
-                .map(TagKey::of)
-                .toArray(TagKey[]::new);
+        RangeVersion firstVersion = orthant.getVersions().getFirst();
+        int[] tagIds = query.streamTags()
+                .map(tag -> firstVersion.findId(TagKey.of(orthant.getTagNames().apply(tag))))
+                .toArray();
         long sum = 0;
         try (TagView view = new TagView()) {
             for (RangeVersion version : orthant.getVersions()) {
-                sum += version.prefetchEntries(keys);
-                for (TagKey key : keys) {
-                    view.open(version, key);
+                sum += version.prefetchSlots(tagIds, tagIds.length);
+                for (int tagId : tagIds) {
+                    view.open(version, tagId, MemoryAccount.UNLIMITED);
                     sum += loadExtent(view.getAddress(), (int) view.getByteCount());
                 }
                 prefetcher.loadExtents();

@@ -1,7 +1,6 @@
 package io.orthant.bitmap.evaluation;
 
 import io.orthant.bitmap.kernel.Bitsets;
-import io.orthant.bitmap.kernel.Memory;
 import io.orthant.bitmap.kernel.RowLists;
 import io.orthant.bitmap.storage.TagKey;
 import io.orthant.bitmap.storage.TagView;
@@ -16,9 +15,6 @@ import java.util.stream.LongStream;
 final class Breakdown {
     /** The rows of a list are expanded in batches of about this many, which fit the L1 cache. */
     private static final int BATCH_ROWS = 2048;
-
-    /** The tags whose cache misses overlap. */
-    private static final int BATCH_TAGS = 16;
 
     private final Audience audience;
     private final Workspace workspace;
@@ -41,7 +37,7 @@ final class Breakdown {
     }
 
     /** Returns an operation that writes the count of each tag to {@code counts}. */
-    Step.Operation startCounting(long[] counts) {
+    Operation startCounting(long[] counts) {
         int[] index = {0};
         return () -> {
             if (hasNextTag()) {
@@ -74,10 +70,9 @@ final class Breakdown {
 
     private boolean hasNextTag() {
         if (nextKeys.isEmpty()) {
-            while (nextKeys.size() < BATCH_TAGS && keys.hasNext()) {
+            while (nextKeys.size() < Workspace.BATCH_TAGS && keys.hasNext()) {
                 nextKeys.add(keys.next());
             }
-            workspace.prefetchSink += audience.version.prefetchEntries(nextKeys.toArray(new TagKey[0]));
         }
         return !nextKeys.isEmpty();
     }
@@ -98,7 +93,7 @@ final class Breakdown {
             return switch (tag.encoding) {
                 case TagView.BITSET -> countBitset(tag);
                 case TagView.RUNS -> countRuns(tag);
-                default -> getMaxRowCount(tag) < minCount ? getMaxRowCount(tag) : countRows(tag);
+                default -> tag.count < minCount ? tag.count : countRows(tag);
             };
         } finally {
             Reference.reachabilityFence(audience);
@@ -108,65 +103,52 @@ final class Breakdown {
     /** Stops after a cold tag, so that at most one is in memory. */
     private void openNextTags() {
         workspace.releaseTo(mark);
-        long maxCost = workspace.cost + Costs.COLD_LOAD;
-        for (Iterator<TagKey> iterator = nextKeys.iterator(); iterator.hasNext() && workspace.cost < maxCost; ) {
-            openTags.add(workspace.openTag(audience.version, iterator.next()));
+        int count = 0;
+        for (TagKey key : nextKeys) {
+            workspace.tagIds[count++] = key.findId(audience.version.getTagDictionary());
         }
-        workspace.prefetcher.loadExtents();
-        for (Operand tag : openTags) {
-            if (tag.seek(audience.fromTile, audience.toTile) < BATCH_ROWS && getMaxRowCount(tag) >= minCount) {
-                tag.requestElements(workspace.prefetcher);
+        workspace.prefetchTags(audience.version, count);
+        long maxCost = workspace.cost + Costs.COLD_LOAD;
+        for (int index = 0; index < count && workspace.cost < maxCost; index++) {
+            Operand tag = workspace.openTag(audience.version, workspace.tagIds[index]);
+            openTags.add(tag);
+            if (tag.count >= minCount && tag.count < BATCH_ROWS) {
+                tag.requestValues(workspace.prefetcher, audience.fromTile, audience.toTile);
             }
         }
         workspace.prefetcher.loadExtents();
-    }
-
-    private static long getMaxRowCount(Operand list) {
-        return (long) list.getSize() + list.tailCount;
     }
 
     private long countBitset(Operand tag) {
         long count = 0;
-        for (int tile = audience.fromTile; tile < audience.fromTile + tag.getSize(); tile++) {
+        for (int tile = audience.fromTile; tile < Math.min(audience.toTile, tag.tileCount); tile++) {
             count += Bitsets.countIntersection(tag.getBitset(tile), audience.locateTile(tile));
+            workspace.cost += Costs.BITSET_TILE;
         }
-        workspace.cost += tag.getSize() * Costs.BITSET_TILE;
         return count;
     }
 
     private long countRuns(Operand tag) {
-        long words = audience.locateTile(0);
-        long count = 0;
-        for (int run = 0; run < tag.getSize(); run++) {
-            int first = Math.max(audience.fromTile * Bitsets.BITS, Memory.getInt(tag.getElements(), 2 * run));
-            int last = Math.min(audience.toTile * Bitsets.BITS - 1, Memory.getInt(tag.getElements(), 2 * run + 1));
-            for (int index = first >>> 6; index <= last >>> 6; index++) {
-                count += Long.bitCount(readWord(words, index));
-            }
-            count -= Long.bitCount(readWord(words, first >>> 6) & ~(-1L << first))
-                    + Long.bitCount(readWord(words, last >>> 6) & -2L << last);
-            workspace.cost += Costs.RUN + (last - first) / Long.SIZE;
-        }
-        return count;
-    }
-
-    private static long readWord(long words, int index) {
-        return Memory.getLong(words + (long) index * Long.BYTES);
+        workspace.cost += tag.count * Costs.RUN + (audience.toTile - audience.fromTile) * Costs.BITSET_TILE;
+        return tag.countRuns(audience.locateTile(0), audience.fromTile, audience.toTile);
     }
 
     private long countRows(Operand tag) {
         int tileCount = audience.toTile - audience.fromTile;
-        int batchTiles = Math.clamp((long) tileCount * BATCH_ROWS / (tag.getSize() + 1), 1, tileCount);
+        int batchTiles = Math.clamp((long) tileCount * BATCH_ROWS / (tag.count + 1), 1, tileCount);
         long position = workspace.scratch.getPosition();
         long count = 0;
         for (int tile = audience.fromTile; tile < audience.toTile; tile += batchTiles) {
-            long capacity = (long) tag.seek(tile, Math.min(audience.toTile, tile + batchTiles)) + tag.tailCount;
-            long rows = workspace.scratch.allocate(capacity * Integer.BYTES);
-            tag.requestElements(workspace.prefetcher);
-            workspace.prefetcher.loadExtents();
-            count += RowLists.countMembers(rows, tag.appendRows(rows, 0), audience.locateTile(0));
+            int endTile = Math.min(audience.toTile, tile + batchTiles);
+            long rows = workspace.allocateRows(tag.count < BATCH_ROWS ? tag.count : tag.countElements(tile, endTile));
+            if (tag.count >= BATCH_ROWS) {
+                tag.requestValues(workspace.prefetcher, tile, endTile);
+                workspace.prefetcher.loadExtents();
+            }
+            int rowCount = tag.appendRows(rows, 0, tile, endTile);
+            count += RowLists.countMembers(rows, rowCount, audience.locateTile(0));
             workspace.scratch.releaseTo(position);
-            workspace.cost += capacity * Costs.VALUE;
+            workspace.cost += rowCount * Costs.VALUE;
         }
         return count;
     }

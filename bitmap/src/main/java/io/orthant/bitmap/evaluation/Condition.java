@@ -22,6 +22,9 @@ interface Condition {
 
         /** Adds estimated CPU time, which ends slices. */
         void addCost(long nanos);
+
+        /** Returns the buffers that all filters share during a call. */
+        Workspace getWorkspace();
     }
 
     /** A condition on one version. */

@@ -7,11 +7,17 @@ package io.orthant.bitmap.evaluation;
 final class Costs {
     static final long SLICE = 1_000_000;
 
-    /** Finding a tag in the directory, or starting a step. */
-    static final long OPEN = 150;
+    /** The work between two chances to pause. */
+    static final long UNIT = SLICE / 10;
 
-    /** Finding the first name of a pattern or a tag range. */
-    static final long NAME_SEARCH = 2_000;
+    /** Finding a tag in the directory, or building a node. */
+    static final long OPEN = 100;
+
+    /** Starting an intersection on a span. */
+    static final long TURN = 100;
+
+    /** Finding the tags of a pattern or a tag range. */
+    static final long NAME_SEARCH = 200;
 
     /** Reading and decoding a cold tag's record. */
     static final long COLD_LOAD = 50_000;
@@ -21,6 +27,12 @@ final class Costs {
 
     /** Writing and reading one tile of scratch memory. */
     static final long SCRATCH_TILE = 120;
+
+    /** Reading one tile that another plan of the pass has computed. */
+    static final long SHARED_TILE = 200;
+
+    /** Finding the values of a list in one tile. */
+    static final long LIST_TILE = 2;
 
     /** Copying and encoding one tile of a result. */
     static final long RESULT_TILE = 3_000;
@@ -34,8 +46,14 @@ final class Costs {
     /** Setting or testing the bit of one listed row. */
     static final long VALUE = 1;
 
-    /** Looking up one row in a tag, or incrementing its counter. */
-    static final long PROBE = 3;
+    /** Finding the row of one bit. */
+    static final long SET_BIT = 3;
+
+    /** Testing one row in a bitset, which usually misses the CPU caches. */
+    static final long BITSET_PROBE = 5;
+
+    /** Searching one row in a list or in runs. */
+    static final long SEARCH = 10;
 
     static final long RUN = 8;
 

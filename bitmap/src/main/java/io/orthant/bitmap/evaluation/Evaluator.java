@@ -4,9 +4,11 @@ import io.orthant.bitmap.IdInterval;
 import io.orthant.bitmap.expression.Expression;
 import io.orthant.bitmap.ids.IdSet;
 import io.orthant.bitmap.memory.MemoryAccount;
+import io.orthant.bitmap.storage.EditPosition;
 import io.orthant.bitmap.storage.RangeVersion;
 import io.orthant.bitmap.storage.TagKey;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -16,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Evaluator {
     /** The plans of one shared pass. */
-    public static final int MAX_SHARED_PLANS = SharedPasses.MAX_PLANS;
+    public static final int MAX_SHARED_PLANS = PassRunner.MAX_GROUP_PLANS;
 
     private static final Evaluator INSTANCE = new Evaluator();
 
@@ -36,9 +38,31 @@ public final class Evaluator {
 
     /** Counts many plans in shared passes. */
     public static SlicedEvaluation<long[]> startCounts(List<Plan> plans, RangeVersion version, IdInterval interval) {
-        long[] counts = new long[plans.size()];
+        return startCounts(plans, version, interval, CountOptions.DEFAULT);
+    }
+
+    public static SlicedEvaluation<long[]> startCounts(
+            List<Plan> plans, RangeVersion version, IdInterval interval, CountOptions options) {
+        Counts counts = new Counts(plans);
         return new SlicedEvaluation<>(
-                workspace -> new SharedPasses(workspace, plans, version, interval, counts), () -> counts);
+                workspace -> new PassRunner(workspace, counts.distinctPlans, version, interval, options, counts),
+                counts::getCounts);
+    }
+
+    /**
+     * Returns by how much the count of {@code plan} in the whole range has changed between {@code since} and {@code version}. It probes
+     * only the edited rows. The result is empty if those are unknown, or so many that a scan is cheaper. It is valid only if the tag dictionary's epoch
+     * after this call is one that the caller read while it held the earlier version.
+     */
+    public static OptionalLong computeCountChange(
+            Plan plan,
+            RangeVersion version,
+            EditPosition since,
+            @Nullable StoredSets storedSets,
+            MemoryAccount account) {
+        return since.equals(version.getEditPosition())
+                ? OptionalLong.of(0)
+                : ChangeCounter.computeChange(plan, version, since, storedSets, account);
     }
 
     /** Returns for each of {@code matchers} whether it matches a tag of {@code version}. */
@@ -54,7 +78,9 @@ public final class Evaluator {
             List<Plan> plans, RangeVersion version, IdInterval interval) {
         long[][] counts = new long[plans.size()][plans.size()];
         return new SlicedEvaluation<>(
-                workspace -> Overlaps.startPass(workspace, plans, version, interval, counts), () -> counts);
+                workspace ->
+                        new PassRunner(workspace, plans, version, interval, CountOptions.DEFAULT, new Overlaps(counts)),
+                () -> counts);
     }
 
     /** Evaluates a plan once, for any number of later breakdowns. */

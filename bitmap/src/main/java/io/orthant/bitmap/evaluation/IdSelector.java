@@ -29,7 +29,7 @@ final class IdSelector {
     private @Nullable IdInterval remaining;
 
     private int intervalRows = Bitsets.BITS;
-    private Step.Operation pass = Step.Operation.FINISHED;
+    private Operation pass = Operation.FINISHED;
     private @Nullable Long nextId;
 
     IdSelector(Plan plan, RangeVersion version, IdInterval interval, long maxIds, int maxBytes) {
@@ -40,7 +40,7 @@ final class IdSelector {
         remaining = interval.overlaps(version.getInterval()) ? interval.intersect(version.getInterval()) : null;
     }
 
-    Step.Operation start(Workspace workspace) {
+    Operation start(Workspace workspace) {
         Workspace.Mark mark = workspace.createMark();
         return () -> {
             if (pass.advance()) {

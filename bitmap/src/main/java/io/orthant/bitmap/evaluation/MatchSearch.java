@@ -6,13 +6,14 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Finds out which of several patterns and tag ranges match a tag of a version. */
-final class MatchSearch implements Step.Operation {
+final class MatchSearch implements Operation {
     private final Workspace workspace;
     private final RangeVersion version;
     private final List<Expression.TagMatcher> matchers;
     private final boolean[] hasMatch;
+    private final int[] tagId = new int[1];
     private int index;
-    private @Nullable MatchScan scan;
+    private @Nullable SelectedTags tags;
 
     MatchSearch(Workspace workspace, RangeVersion version, List<Expression.TagMatcher> matchers, boolean[] hasMatch) {
         this.workspace = workspace;
@@ -26,13 +27,16 @@ final class MatchSearch implements Step.Operation {
         if (index == matchers.size()) {
             return false;
         }
-        if (scan == null) {
-            scan = new MatchScan(workspace, version, matchers.get(index));
+        if (tags == null) {
+            tags = new SelectedTags(
+                    workspace, version, version.getTagDictionary().selectTags(matchers.get(index)));
             workspace.cost += Costs.NAME_SEARCH;
         }
-        hasMatch[index] = scan.findNextMatch() != null;
-        if (hasMatch[index] || !scan.hasCandidates()) {
-            scan = null;
+        int count = tags.readTagIds(tagId);
+        workspace.cost += Costs.OPEN;
+        hasMatch[index] = count > 0 && version.hasTag(tagId[0]);
+        if (hasMatch[index] || count < 0) {
+            tags = null;
             index++;
         }
         return true;

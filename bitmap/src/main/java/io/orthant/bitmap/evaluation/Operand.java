@@ -6,98 +6,62 @@ import io.orthant.bitmap.kernel.Memory;
 import io.orthant.bitmap.kernel.Prefetcher;
 import io.orthant.bitmap.kernel.RowLists;
 import io.orthant.bitmap.kernel.ValueLists;
-import io.orthant.bitmap.memory.MemoryAccount;
-import io.orthant.bitmap.storage.RangeVersion;
-import io.orthant.bitmap.storage.TagKey;
 import io.orthant.bitmap.storage.TagView;
-import org.jspecify.annotations.Nullable;
 
-/** A reusable cursor over a set of rows in one of the encodings of {@link TagView}: a tag, a register or a merged list. */
+/**
+ * The memory of a set of rows in one of the encodings of {@link TagView}: a tag, or the result of earlier work. Immutable. Methods
+ * take tiles as {@code [fromTile, toTile)}.
+ */
 final class Operand {
-    /** The heap keeps this many bytes after every block readable. */
-    private static final int PREFETCHED_START_BYTES = 256;
+    /** The words of a bitset, or the runs, from which {@link #estimateCardinality} extrapolates. */
+    private static final int SAMPLED_WORDS = 16;
 
-    private final TagView view = new TagView();
+    private static final Operand EMPTY = new Operand(TagView.ROWS, 0, 0, 0, 0, 0);
 
-    int encoding;
-    int tileCount;
-    int tailCount;
+    final int encoding;
 
-    /** The address of the first value of a list. */
-    long values;
+    /** Later tiles are empty. */
+    final int tileCount;
 
-    private long address;
+    /** The number of values, rows or runs. For bitsets, that of the binary digits of a count per row; a plain set has one. */
+    final int count;
 
-    /** The number of rows or runs, or -1 before the first seek, so that opening a tag does not wait for its block. */
-    private int elementCount;
+    /** That of tile 0 of a bitset, of the starts of a list, or of the rows or runs. */
+    final long address;
 
-    // The tiles of the last seek, and the indexes of their values, rows or runs.
-    private int fromTile;
-    private int toTile;
-    private int fromIndex;
-    private int toIndex;
+    /** The address of a list's ends, or the distance between two digits. */
+    private final long endsOrStride;
 
-    /** Returns the cost. */
-    long openTag(RangeVersion version, TagKey key, MemoryAccount account) {
-        view.open(version, key, account);
-        return wrapView();
+    private final long values;
+
+    private Operand(int encoding, int tileCount, int count, long address, long endsOrStride, long values) {
+        this.encoding = encoding;
+        this.tileCount = tileCount;
+        this.count = count;
+        this.address = address;
+        this.endsOrStride = endsOrStride;
+        this.values = values;
     }
 
-    /** Opens the tag of {@code owner}, which must stay open longer. Returns the cost. */
-    long shareTag(Operand owner) {
-        view.shareTag(owner.view);
-        return wrapView();
+    /** Reads the block's header. The result is valid as long as the addresses of {@code view}. */
+    static Operand of(TagView view) {
+        return switch (view.getEncoding()) {
+            case TagView.BITSET -> ofDigits(view.getAddress(), 0, 1, view.getTileCount());
+            case TagView.EMPTY -> EMPTY;
+            case TagView.LIST ->
+                new Operand(
+                        TagView.LIST,
+                        view.getTileCount(),
+                        view.getCount(),
+                        view.getAddress(),
+                        view.getEndsAddress(),
+                        view.getValuesAddress());
+            default -> new Operand(view.getEncoding(), view.getTileCount(), view.getCount(), view.getAddress(), 0, 0);
+        };
     }
 
-    /** Returns the tag if this operand holds its only copy in memory. */
-    @Nullable
-    TagKey findOwnedKey() {
-        return view.findOwnedKey();
-    }
-
-    private long wrapView() {
-        wrap(view.getEncoding(), view.getAddress(), view.getValuesAddress(), view.getTileCount());
-        tailCount = view.getTailCount();
-        return view.wasCold() ? Costs.COLD_LOAD : Costs.OPEN;
-    }
-
-    /** Reads a bitset or a list in scratch memory. */
-    void wrap(int newEncoding, long newAddress, long newValues, int newTileCount) {
-        encoding = newEncoding;
-        address = newAddress;
-        values = newValues;
-        tileCount = newTileCount;
-        tailCount = 0;
-        fromIndex = 0;
-        elementCount = -1;
-    }
-
-    void close() {
-        view.close();
-    }
-
-    /**
-     * Limits the other methods to the tiles {@code [from, to)}, and returns {@link #getSize}. No earlier call may have had a
-     * higher {@code from}.
-     */
-    int seek(int from, int to) {
-        fromTile = from;
-        toTile = to;
-        if (encoding == TagView.LIST) {
-            fromIndex = getListStart(from);
-            toIndex = getListStart(to);
-        } else if (encoding == TagView.BITSET) {
-            fromIndex = Math.min(from, tileCount);
-            toIndex = Math.min(to, tileCount);
-        } else {
-            seekRows();
-        }
-        return getSize();
-    }
-
-    /** Returns the number of values, rows or runs, or of the tiles of a bitset. The tail is not included. */
-    int getSize() {
-        return toIndex - fromIndex;
+    static Operand ofDigits(long address, long digitStride, int digitCount, int tileCount) {
+        return new Operand(TagView.BITSET, tileCount, digitCount, address, digitStride, 0);
     }
 
     /** Returns whether the members are stored one by one. */
@@ -105,158 +69,182 @@ final class Operand {
         return encoding != TagView.BITSET && encoding != TagView.RUNS;
     }
 
-    /** Returns the address of the first of the {@link #getSize} elements. */
-    long getElements() {
-        return switch (encoding) {
-            case TagView.BITSET -> getBitset(fromIndex);
-            case TagView.LIST -> values + (long) fromIndex * Character.BYTES;
-            default -> address + (long) fromIndex * getStride() * Integer.BYTES;
-        };
+    boolean isEmpty(int fromTile) {
+        return count == 0 || tileCount <= fromTile;
+    }
+
+    long getDigitStride() {
+        return endsOrStride;
     }
 
     long getBitset(int tile) {
         return address + (long) tile * Bitsets.BYTES;
     }
 
-    /** Returns the index of a list's first value in {@code tile}. */
+    long getValues() {
+        return values;
+    }
+
+    /** Returns the index of a list's first value in {@code tile}, which must be below {@link #tileCount}. */
     int getListStart(int tile) {
-        return Memory.getInt(address, Math.min(tile, tileCount));
+        return Memory.getInt(address, tile);
     }
 
-    /** Appends a list's values in {@code tile} to the {@code count} at {@code target}, and returns the new count. */
-    int appendValues(long target, int count, int tile) {
-        int start = getListStart(tile);
-        int length = getListStart(tile + 1) - start;
-        ValueLists.copy(target, count, values + (long) start * Character.BYTES, length);
-        return count + length;
+    int getListEnd(int tile) {
+        return Memory.getInt(endsOrStride, tile);
     }
 
-    /** Appends the distinct members of an enumerated operand to the {@code count} at {@code rows}; returns the new count. */
-    int appendRows(long rows, int count) {
-        return appendBlockRows(rows, count + writeNewTailRows(rows + (long) count * Integer.BYTES));
-    }
-
-    /** Writes the rows of the tail that the block lacks, and returns their count. */
-    int writeNewTailRows(long rows) {
-        int count = appendTail(rows, 0);
-        if (count == 0) {
-            return 0;
+    /** Returns the number of values, rows or runs in the tiles, or that of the tiles of a bitset. */
+    int countElements(int fromTile, int toTile) {
+        int endTile = Math.min(toTile, tileCount);
+        if (encoding == TagView.BITSET) {
+            return Math.max(0, endTile - fromTile);
         }
-        markBlockMembers(rows, count);
-        return RowLists.retainRows(rows, count, false);
-    }
-
-    int appendTail(long rows, int count) {
-        int newCount = count;
-        for (int index = 0; index < tailCount; index++) {
-            int row = view.getTailRow(index);
-            int tile = row >>> IdInterval.CHUNK_BITS;
-            Memory.putInt(rows, newCount, row);
-            newCount += (~(tile - fromTile) & (tile - toTile)) >>> 31;
+        if (fromTile == 0 && endTile == tileCount) {
+            return count;
         }
-        return newCount;
-    }
-
-    int appendBlockRows(long rows, int count) {
-        long end = rows + (long) count * Integer.BYTES;
-        if (encoding == TagView.LIST && getSize() > 0) {
-            RowLists.expandList(end, address, values, fromTile, Math.min(toTile, tileCount));
-        } else {
-            for (int index = 0; index < getSize(); index++) {
-                Memory.putInt(end, index, Memory.getInt(address, fromIndex + index));
-            }
+        if (encoding != TagView.LIST) {
+            return findEnd(toTile) - findStart(fromTile);
         }
-        return count + getSize();
-    }
-
-    /** Marks the members among {@code rows}; see {@link RowLists}. */
-    void markMembers(long rows, int count) {
-        markBlockMembers(rows, count);
-        if (tailCount > 0) {
-            RowLists.markEqualRows(rows, count, view.getTailAddress(), tailCount);
+        int sum = 0;
+        for (int tile = fromTile; tile < endTile; tile++) {
+            sum += getListEnd(tile) - getListStart(tile);
         }
+        return sum;
     }
 
-    /** Sets the bits of a list without its tail, or of runs, in one contiguous bitset per tile. Returns the cost. */
-    long scatterTo(long bitsets) {
+    /** Returns a guess for a bitset or runs, which only orders factors and chooses strategies. */
+    long estimateCardinality(int fromTile, int elementCount) {
         if (encoding == TagView.RUNS) {
-            Bitsets.setRuns(bitsets, fromTile * Bitsets.BITS, toTile * Bitsets.BITS - 1, getElements(), getSize());
-            return getSize() * Costs.RUN;
+            int runCount = Math.min(count, SAMPLED_WORDS);
+            long rowCount = 0;
+            for (int run = 0; run < runCount; run++) {
+                rowCount += Memory.getInt(address, 2 * run + 1) - Memory.getInt(address, 2 * run) + 1L;
+            }
+            return elementCount * rowCount / runCount;
         }
-        for (int tile = fromTile, start = fromIndex; tile < toTile; tile++) {
-            int end = getListStart(tile + 1);
-            ValueLists.scatter(
-                    bitsets + (long) (tile - fromTile) * Bitsets.BYTES,
-                    values + (long) start * Character.BYTES,
-                    end - start);
-            start = end;
+        long bitCount = 1;
+        for (int word = 0; word < SAMPLED_WORDS; word++) {
+            bitCount += Long.bitCount(Memory.getLong(getBitset(fromTile) + (long) word * Long.BYTES));
         }
-        return getSize() * Costs.VALUE;
+        return bitCount * elementCount * (Bitsets.WORDS / SAMPLED_WORDS);
+    }
+
+    /** Appends the members of an enumerated operand to the {@code rowCount} at {@code rows}, and returns the new count. */
+    int appendRows(long rows, int rowCount, int fromTile, int toTile) {
+        long end = rows + (long) rowCount * Integer.BYTES;
+        if (encoding == TagView.LIST) {
+            return rowCount
+                    + RowLists.expandList(end, address, endsOrStride, values, fromTile, Math.min(toTile, tileCount));
+        }
+        int start = findStart(fromTile);
+        int length = findEnd(toTile) - start;
+        RowLists.copyRows(end, address + (long) start * Integer.BYTES, length);
+        return rowCount + length;
+    }
+
+    /** Marks the members among {@code rows}; see {@link RowLists}. Of a count, it reads the lowest digit. */
+    void markMembers(long rows, int rowCount) {
+        switch (encoding) {
+            case TagView.BITSET -> RowLists.markInBitset(rows, rowCount, address, tileCount);
+            case TagView.LIST -> RowLists.markInList(rows, rowCount, address, endsOrStride, values, tileCount);
+            default -> RowLists.markInRuns(rows, rowCount, address, count, getStride());
+        }
+    }
+
+    /** Adds the count of each row to its sum. No row may be marked. */
+    void addCounts(long[] sums, long rows) {
+        markMembers(rows, sums.length);
+        RowLists.addMarks(sums, rows, 1);
+        for (int digit = 1; encoding == TagView.BITSET && digit < count; digit++) {
+            RowLists.markInBitset(rows, sums.length, address + digit * endsOrStride, tileCount);
+            RowLists.addMarks(sums, rows, 1L << digit);
+        }
+    }
+
+    /** Returns how many rows of runs are in {@code bitset}, whose tiles outside the given ones are undefined. */
+    long countRuns(long bitset, int fromTile, int toTile) {
+        long sum = 0;
+        for (int run = findStart(fromTile), end = findEnd(toTile); run < end; run++) {
+            int first = Math.max(fromTile * Bitsets.BITS, Memory.getInt(address, 2 * run));
+            int last = Math.min(toTile * Bitsets.BITS - 1, Memory.getInt(address, 2 * run + 1));
+            for (int index = first >>> 6; index <= last >>> 6; index++) {
+                sum += Long.bitCount(readWord(bitset, index));
+            }
+            sum -= Long.bitCount(readWord(bitset, first >>> 6) & ~(-1L << first))
+                    + Long.bitCount(readWord(bitset, last >>> 6) & -2L << last);
+        }
+        return sum;
+    }
+
+    /** Sets the bits of runs in one contiguous bitset per tile, and returns the cost. */
+    long setRuns(long bitsets, int fromTile, int toTile) {
+        int start = findStart(fromTile);
+        int runCount = findEnd(toTile) - start;
+        Bitsets.setRuns(
+                bitsets,
+                fromTile * Bitsets.BITS,
+                toTile * Bitsets.BITS - 1,
+                address + (long) start * Long.BYTES,
+                runCount);
+        return runCount * Costs.RUN;
     }
 
     /** Sets the bit of each member's offset in its tile, for all tiles in one bitset. The operand must be enumerated. */
-    void scatterOffsets(long bitset) {
-        if (encoding == TagView.LIST) {
-            ValueLists.scatter(bitset, getElements(), getSize());
-        } else {
-            for (int index = fromIndex; index < toIndex; index++) {
+    void scatterOffsets(long bitset, int fromTile, int toTile) {
+        if (encoding == TagView.ROWS) {
+            for (int index = findStart(fromTile), end = findEnd(toTile); index < end; index++) {
                 Bitsets.setBit(bitset, (char) Memory.getInt(address, index));
             }
-        }
-        for (int index = 0; index < tailCount; index++) {
-            Bitsets.setBit(bitset, (char) view.getTailRow(index));
-        }
-    }
-
-    /** Requests the header of a block together with its start, which saves a sparse tag a memory latency. */
-    void requestStart(Prefetcher prefetcher) {
-        if (encoding != TagView.BITSET && encoding != TagView.EMPTY) {
-            prefetcher.addExtent(address - Integer.BYTES, PREFETCHED_START_BYTES);
-        }
-    }
-
-    /** Requests the {@link #getSize} elements, unless they are bitsets. */
-    void requestElements(Prefetcher prefetcher) {
-        if (encoding != TagView.BITSET) {
-            long elementBytes = encoding == TagView.LIST ? Character.BYTES : (long) getStride() * Integer.BYTES;
-            prefetcher.addExtent(getElements(), getSize() * elementBytes);
-        }
-    }
-
-    /** Requests the runs that would be in the tiles {@code [from, to)} if all tiles had equally many. */
-    void requestRuns(Prefetcher prefetcher, int from, int to) {
-        long start = (long) elementCount * Math.min(from, tileCount) / tileCount;
-        long end = (long) elementCount * Math.min(to, tileCount) / tileCount;
-        prefetcher.addExtent(address + start * Long.BYTES, (end - start) * Long.BYTES);
-    }
-
-    private void markBlockMembers(long rows, int count) {
-        if (getSize() == 0) {
             return;
         }
-        switch (encoding) {
-            case TagView.BITSET -> RowLists.markInBitset(rows, count, address, tileCount);
-            case TagView.LIST -> RowLists.markInList(rows, count, address, values, tileCount);
-            default -> RowLists.markInRuns(rows, count, getElements(), getSize(), getStride());
+        // Adjacent tiles need only one loop.
+        for (int tile = fromTile, endTile = Math.min(toTile, tileCount); tile < endTile; ) {
+            int start = getListStart(tile);
+            tile = isPacked() ? endTile : tile + 1;
+            ValueLists.scatter(bitset, values + (long) start * Character.BYTES, getListEnd(tile - 1) - start);
         }
     }
 
-    private void seekRows() {
-        int stride = getStride();
-        if (elementCount < 0) {
-            elementCount = view.getCount();
-        }
-        while (fromIndex < elementCount && getTile(fromIndex * stride + stride - 1) < fromTile) {
-            fromIndex++;
-        }
-        toIndex = toTile >= tileCount ? elementCount : fromIndex;
-        while (toIndex < elementCount && getTile(toIndex * stride) < toTile) {
-            toIndex++;
+    /** Requests the values of a list. */
+    void requestValues(Prefetcher prefetcher, int fromTile, int toTile) {
+        for (int tile = fromTile, endTile = encoding == TagView.LIST ? Math.min(toTile, tileCount) : 0;
+                tile < endTile; ) {
+            long start = getListStart(tile);
+            tile = isPacked() ? endTile : tile + 1;
+            prefetcher.addExtent(values + start * Character.BYTES, (getListEnd(tile - 1) - start) * Character.BYTES);
         }
     }
 
-    private int getTile(int rowIndex) {
-        return Memory.getInt(address, rowIndex) >>> IdInterval.CHUNK_BITS;
+    private static long readWord(long words, int index) {
+        return Memory.getLong(words + (long) index * Long.BYTES);
+    }
+
+    private boolean isPacked() {
+        return endsOrStride == address + Integer.BYTES;
+    }
+
+    /** Returns the index of the first row or run that ends in {@code tile} or later. */
+    private int findStart(int tile) {
+        return searchTile(tile, getStride() - 1);
+    }
+
+    /** Returns the index of the first row or run that starts in {@code tile} or later. */
+    private int findEnd(int tile) {
+        return searchTile(tile, 0);
+    }
+
+    private int searchTile(int tile, int boundIndex) {
+        int low = tile >= tileCount ? count : 0;
+        for (int high = tile == 0 ? 0 : count; low < high; ) {
+            int middle = (low + high) >>> 1;
+            if (Memory.getInt(address, middle * getStride() + boundIndex) >>> IdInterval.CHUNK_BITS < tile) {
+                low = middle + 1;
+            } else {
+                high = middle;
+            }
+        }
+        return low;
     }
 
     /** Returns the number of 32-bit rows per element. */

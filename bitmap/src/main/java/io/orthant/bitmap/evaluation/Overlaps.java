@@ -1,36 +1,39 @@
 package io.orthant.bitmap.evaluation;
 
-import io.orthant.bitmap.IdInterval;
 import io.orthant.bitmap.kernel.Bitsets;
-import io.orthant.bitmap.storage.RangeVersion;
-import java.util.ArrayList;
-import java.util.List;
 
-/** Counts the pairwise intersections of several plans. */
-final class Overlaps {
-    private Overlaps() {}
+/** Adds the pairwise intersections of several plans to a symmetric matrix. */
+final class Overlaps implements PassRunner.Consumer {
+    private final long[][] counts;
 
-    /** Returns a pass that adds to the symmetric matrix {@code counts}. */
-    static Pass startPass(
-            Workspace workspace, List<Plan> plans, RangeVersion version, IdInterval interval, long[][] counts) {
-        int firstResult =
-                plans.stream().mapToInt(plan -> plan.registerCount).max().orElse(1);
-        List<Step> steps = new ArrayList<>();
-        for (int index = 0; index < plans.size(); index++) {
-            int row = index;
-            plans.get(row).appendSteps(steps, firstResult + row);
-            steps.add((TileStep) (window, tile) -> {
-                long bitset = window.locateTile(firstResult + row, tile);
-                int cardinality = Bitsets.count(bitset);
-                counts[row][row] += cardinality;
-                for (int column = 0; column < row && cardinality > 0; column++) {
-                    counts[row][column] +=
-                            Bitsets.countIntersection(bitset, window.locateTile(firstResult + column, tile));
-                    counts[column][row] = counts[row][column];
-                    workspace.cost += Costs.SCRATCH_TILE;
-                }
-            });
+    /** The result of each plan in the current span. */
+    private final long[] results;
+
+    Overlaps(long[][] counts) {
+        this.counts = counts;
+        results = new long[counts.length];
+    }
+
+    @Override
+    public void beginScan(Pass pass) {
+        for (int index = 0; index < results.length; index++) {
+            results[index] = pass.workspace.allocateBitsets(Math.min(pass.spanTiles, pass.getTileCount()));
         }
-        return new Pass(new Window(workspace, version, interval, firstResult + plans.size()), steps);
+    }
+
+    @Override
+    public int consumeTiles(int row, IntersectionNode root, int fromTile) {
+        int toTile = root.pass.getSpanEnd(fromTile);
+        root.writeSpan(results[row], fromTile, toTile, Node.Candidates.ALL_ROWS);
+        for (long offset = 0; offset < (long) (toTile - fromTile) * Bitsets.BYTES; offset += Bitsets.BYTES) {
+            int cardinality = Bitsets.count(results[row] + offset);
+            counts[row][row] += cardinality;
+            for (int column = 0; column < row && cardinality > 0; column++) {
+                counts[row][column] += Bitsets.countIntersection(results[row] + offset, results[column] + offset);
+                counts[column][row] = counts[row][column];
+                root.workspace.cost += Costs.SCRATCH_TILE;
+            }
+        }
+        return toTile;
     }
 }

@@ -1,27 +1,75 @@
 package io.orthant.bitmap.evaluation;
 
-import java.util.List;
+import io.orthant.bitmap.kernel.Bitsets;
+import io.orthant.bitmap.storage.RangeVersion;
+import java.util.BitSet;
+import org.jspecify.annotations.Nullable;
 
-/** Runs a list of steps on each window of a range. */
-final class Pass implements Step.Operation {
-    private final Window window;
-    private final List<Step> steps;
-    private Step.Operation sequence = FINISHED;
+/** The consecutive tiles that some plans are evaluated on together, one <em>span</em> of a few tiles after another. */
+final class Pass {
+    /** Bounds the memory of an intermediate result to 8 MiB. A larger range takes several passes. */
+    static final int MAX_TILES = 1024;
 
-    Pass(Window window, List<Step> steps) {
-        this.window = window;
-        this.steps = steps;
+    /** With more plans, the bitsets of a full span would evict each other from the CPU caches. */
+    private static final int MAX_PLANS_WITH_FULL_SPANS = 16;
+
+    final Workspace workspace;
+    final RangeVersion version;
+    final int fromTile;
+    final int toTile;
+    final int spanTiles;
+
+    /** Changes whenever the scratch memory that nodes have prepared for their scans is released. */
+    int generation;
+
+    /** The rows of the queried interval, or null if it contains the range. */
+    @Nullable
+    Node mask;
+
+    /** The tiles with rows of {@link #mask}, relative to {@link #fromTile}. */
+    @Nullable
+    BitSet maskTiles;
+
+    Pass(Workspace workspace, RangeVersion version, int fromTile, int toTile, int planCount) {
+        this.workspace = workspace;
+        this.version = version;
+        this.fromTile = fromTile;
+        this.toTile = toTile;
+        spanTiles = planCount <= MAX_PLANS_WITH_FULL_SPANS ? Bitsets.MAX_SPAN_TILES : Bitsets.MAX_SPAN_TILES / 2;
     }
 
-    @Override
-    public boolean advance() {
-        if (sequence.advance()) {
-            return true;
+    int getTileCount() {
+        return toTile - fromTile;
+    }
+
+    boolean coversRange() {
+        return mask == null && getTileCount() == version.getTileCount();
+    }
+
+    int getSpanEnd(int spanTile) {
+        return Math.min(toTile, spanTile + spanTiles);
+    }
+
+    /** Returns the first tile of the next span with rows of the interval, or at least {@link #toTile}. */
+    int findNextSpan(int spanTile) {
+        if (maskTiles == null) {
+            return spanTile + spanTiles;
         }
-        if (!window.advance()) {
-            return false;
-        }
-        sequence = new Sequence(window, steps.iterator());
-        return true;
+        int offset = maskTiles.nextSetBit(spanTile + spanTiles - fromTile);
+        return offset < 0 ? toTile : fromTile + offset - offset % spanTiles;
+    }
+
+    /** Returns an operation that writes the {@link Node#writePartialResult partial result} of {@code node} to {@code register}. */
+    Operation startWriting(Node node, Operand register) {
+        node.prepareScans();
+        int[] nextTile = {fromTile};
+        return () -> {
+            int tile = nextTile[0];
+            node.requestSpan(tile, getSpanEnd(tile));
+            workspace.prefetcher.loadExtents();
+            node.writePartialResult(register, tile, getSpanEnd(tile));
+            nextTile[0] = findNextSpan(tile);
+            return nextTile[0] < toTile;
+        };
     }
 }

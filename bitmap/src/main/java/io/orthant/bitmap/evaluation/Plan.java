@@ -4,27 +4,30 @@ import io.orthant.bitmap.IdInterval;
 import io.orthant.bitmap.expression.Expression;
 import io.orthant.bitmap.kernel.Bitsets;
 import io.orthant.bitmap.kernel.Memory;
+import io.orthant.bitmap.names.TagDictionary;
 import io.orthant.bitmap.storage.RangeVersion;
 import io.orthant.bitmap.storage.Selector;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.function.ObjIntConsumer;
+import org.jspecify.annotations.Nullable;
 
-/** A compiled expression. It is immutable and independent of any range, so threads and ranges share it. */
+/**
+ * An expression in canonical form. It is immutable and independent of any range, so threads and ranges share it. Plans are equal if
+ * their expressions differ only in spelling, in the order of operands, or in the nesting of unions and intersections.
+ */
 public final class Plan implements Selector {
-    /** Computes the registers that {@link #root} reads. Empty for most queries. */
-    final List<Step> preparation;
+    /** The Java heap of a term, or of a tag with a typical name. */
+    private static final int PART_BYTES = 96;
 
-    final Intersection root;
-    final int registerCount;
+    final Term.Intersection root;
     private final boolean readsKnownUsers;
+    private final int partCount;
 
     private Plan(Expression expression) {
-        PlanCompiler compiler = new PlanCompiler();
-        root = compiler.compileIntersection(expression, Window.MASK_REGISTER + 1);
-        preparation = List.copyOf(compiler.steps);
-        registerCount = compiler.registerCount;
+        TermCompiler compiler = new TermCompiler();
+        root = compiler.compileIntersection(expression);
         readsKnownUsers = compiler.readsKnownUsers;
+        partCount = compiler.partCount;
     }
 
     public static Plan compile(Expression expression) {
@@ -36,29 +39,64 @@ public final class Plan implements Selector {
         return readsKnownUsers;
     }
 
+    /** Returns about the Java heap that this plan retains. */
+    public long getHeapBytes() {
+        return (long) partCount * PART_BYTES;
+    }
+
+    /** Returns about the CPU time of a count on {@code version} without shared work, from a sample of its tags. It loads no cold tag. */
+    public long estimateCostNanos(RangeVersion version) {
+        return new CostEstimator(version).estimateTerm(root);
+    }
+
     @Override
     public void selectRows(RangeVersion version, ObjIntConsumer<long[]> consumer) {
         new SlicedEvaluation<>(workspace -> startPass(workspace, version, IdInterval.ALL, consumer), () -> true)
                 .finish();
     }
 
-    /** Appends the steps that write the result to {@code register}. */
-    void appendSteps(List<Step> steps, int register) {
-        steps.addAll(preparation);
-        steps.add(root.createStep(register, true));
+    @Override
+    public boolean equals(@Nullable Object other) {
+        return this == other
+                || (other instanceof Plan plan && readsKnownUsers == plan.readsKnownUsers && root.equals(plan.root));
     }
 
-    /** Returns a pass that gives {@code consumer} the words of the result, tile by tile. It may omit empty tiles. */
-    Pass startPass(Workspace workspace, RangeVersion version, IdInterval interval, ObjIntConsumer<long[]> consumer) {
-        int register = Window.MASK_REGISTER + 1;
+    @Override
+    public int hashCode() {
+        return root.hashCode();
+    }
+
+    /** Writes the IDs of the named tags of the root's small groups to {@code tagIds}, as far as they fit, and returns their count. */
+    int findLeadingTags(TagDictionary dictionary, int[] tagIds) {
+        int count = 0;
+        for (int index = 0; index < root.getFactorCount(); index++) {
+            if (root.getFactor(index) instanceof Term.Group group
+                    && group.tags().size() <= Math.min(GroupFrame.LEADING_TAG_COUNT, tagIds.length - count)) {
+                for (int tagIndex = 0; tagIndex < group.tags().size(); tagIndex++) {
+                    tagIds[count++] = group.tags().get(tagIndex).findId(dictionary);
+                }
+            }
+        }
+        return count;
+    }
+
+    /** Returns an operation that gives {@code consumer} the words of the result, tile by tile. It may omit empty tiles. */
+    Operation startPass(
+            Workspace workspace, RangeVersion version, IdInterval interval, ObjIntConsumer<long[]> consumer) {
         long[] words = new long[Bitsets.WORDS];
-        List<Step> steps = new ArrayList<>();
-        appendSteps(steps, register);
-        steps.add((TileStep) (window, tile) -> {
-            Memory.read(window.locateTile(register, tile), words);
-            consumer.accept(words, tile);
-            workspace.cost += Costs.RESULT_TILE;
-        });
-        return new Pass(new Window(workspace, version, interval, Math.max(registerCount, register + 1)), steps);
+        return new PassRunner(
+                workspace, List.of(this), version, interval, CountOptions.DEFAULT, (_, node, fromTile) -> {
+                    int toTile = node.pass.getSpanEnd(fromTile);
+                    long position = workspace.scratch.getPosition();
+                    long result = workspace.allocateBitsets(toTile - fromTile);
+                    node.writeSpan(result, fromTile, toTile, Node.Candidates.ALL_ROWS);
+                    for (int tile = fromTile; tile < toTile; tile++) {
+                        Memory.read(result + (long) (tile - fromTile) * Bitsets.BYTES, words);
+                        consumer.accept(words, tile);
+                        workspace.cost += Costs.RESULT_TILE;
+                    }
+                    workspace.scratch.releaseTo(position);
+                    return toTile;
+                });
     }
 }

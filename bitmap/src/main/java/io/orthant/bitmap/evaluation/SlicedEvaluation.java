@@ -10,16 +10,16 @@ import org.jspecify.annotations.Nullable;
  * caller keeps the version retained until the evaluation has finished or is closed.
  */
 public final class SlicedEvaluation<T> implements AutoCloseable {
-    private final Function<Workspace, Step.Operation> starter;
+    private final Function<Workspace, Operation> starter;
     private final Supplier<T> resultSupplier;
-    private Step.Operation operation = Step.Operation.FINISHED;
+    private Operation operation = Operation.FINISHED;
     private @Nullable Workspace workspace;
     private @Nullable T result;
     private MemoryAccount account = MemoryAccount.UNLIMITED;
     private long costNanos;
     private boolean isClosed;
 
-    SlicedEvaluation(Function<Workspace, Step.Operation> starter, Supplier<T> resultSupplier) {
+    SlicedEvaluation(Function<Workspace, Operation> starter, Supplier<T> resultSupplier) {
         this.starter = starter;
         this.resultSupplier = resultSupplier;
     }
@@ -81,7 +81,7 @@ public final class SlicedEvaluation<T> implements AutoCloseable {
     @Override
     public void close() {
         isClosed = true;
-        operation = Step.Operation.FINISHED;
+        operation = Operation.FINISHED;
         if (workspace != null) {
             workspace.release();
             workspace = null;

@@ -5,12 +5,15 @@ import io.orthant.bitmap.expression.ExpressionParser;
 import io.orthant.bitmap.ids.IdSet;
 import io.orthant.bitmap.ids.UpdateBatch;
 import io.orthant.bitmap.kernel.Bitsets;
+import io.orthant.bitmap.memory.MemoryAccount;
 import io.orthant.bitmap.memory.NativeHeap;
+import io.orthant.bitmap.storage.EditPosition;
 import io.orthant.bitmap.storage.RangeStore;
 import io.orthant.bitmap.storage.RangeVersion;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.BooleanSupplier;
+import java.util.regex.Pattern;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
@@ -19,98 +22,151 @@ import java.util.stream.Stream;
  * the JIT compiles an untaken one as a trap that sends the method back to the interpreter.
  */
 final class WarmUp {
-    private static final int CHUNK_COUNT = 4;
+    /** More than a span, and no multiple of it. */
+    private static final int CHUNK_COUNT = 5;
+
     private static final int TAG_COUNT = 64;
-    private static final int PLAN_COUNT = 120;
+    private static final int PLAN_COUNT = 96;
     private static final int OVERLAP_COUNT = 8;
 
-    /** The methods that run once per range then reach the 15,000 calls at which the optimizing compiler starts. */
-    private static final int ROUND_COUNT = 120;
+    /** Of the tags {@code s0}, {@code s1} and so on, which are enough to be folded. */
+    private static final int SPARSE_TAG_COUNT = Binder.MAX_OPERANDS + 100;
 
+    /** The methods that run once per plan then reach the 15,000 calls at which the optimizing compiler starts. */
+    private static final int ROUND_COUNT = 100;
+
+    /** Too few for all sets, so that some are evicted. */
+    private static final int MAX_STORED_BYTES = 1 << 20;
+
+    /** A {@code ?} stands for any tag, a {@code !} for a dense one, and a {@code #} for a tag range. */
     private static final List<String> TEMPLATES = List.of(
             "? AND ? AND NOT ?",
             "(? OR ? OR ? OR ?) AND (? OR ? OR ?) AND NOT (? OR ?)",
             "? OR ? OR ? OR ? OR ? OR ? OR ? OR ?",
-            "ANY(t1*) OR t2 OR t3 OR ?",
-            "(t1 OR t2 OR ?) AND (t3 OR t4 OR ?) AND NOT (t5 OR ? OR ?)",
+            "ANY(t1*) OR ! OR ! OR ?",
+            "(! OR ! OR ?) AND (! OR ! OR ?) AND NOT (! OR ? OR ?)",
             "NOT ?",
             "(? AND ?) OR (? XOR ?) OR AT_LEAST(2, ?, ?, ?)",
-            "? AND ANY(t6*, t8 TO t10)");
+            "? AND ANY(t6*, #)",
+            "ANY(#) AND ! AND (! OR ?) AND ANY(#) AND NOT ?",
+            "! AND ! AND ! AND ! AND ANY(#) AND (! OR ! OR !)",
+            "(! OR ?) AND AT_LEAST(3, #)",
+            "! AND ! AND AT_LEAST(6, #, !, t1*)",
+            "AT_LEAST(2, #)",
+            "! AND ! AND ANY(s1*, ?, ?)");
+
+    private static final Pattern PLACEHOLDER = Pattern.compile("[?!#]");
 
     private final SplittableRandom random = new SplittableRandom(1);
     private final RangeStore store;
+    private final StoredSets storedSets;
 
-    private WarmUp(NativeHeap heap) {
+    private WarmUp(NativeHeap heap, StoredSets storedSets) {
         store = RangeStore.create(heap, IdInterval.ALL);
+        this.storedSets = storedSets;
     }
 
     static void run(BooleanSupplier isCancelled) {
-        try (NativeHeap heap = new NativeHeap(Long.MAX_VALUE)) {
-            new WarmUp(heap).runRounds(isCancelled);
+        try (NativeHeap heap = new NativeHeap(Long.MAX_VALUE);
+                StoredSets storedSets = new StoredSets(() -> MAX_STORED_BYTES)) {
+            new WarmUp(heap, storedSets).runRounds(isCancelled);
         }
     }
 
     private void runRounds(BooleanSupplier isCancelled) {
         loadTags();
-        List<Plan> plans = Stream.generate(this::generatePlan).limit(PLAN_COUNT).toList();
-        Plan sample = Plan.compile(
-                ExpressionParser.parse("(t1 AND SAMPLE(0, 10, salt)) OR (t15 AND NOT SAMPLE(0, 10, salt))"));
-        // Enough short lists for byte counters, which wrap around.
-        Plan wideCounter = Plan.compile(ExpressionParser.parse("AT_LEAST(50, t*" + ", t4*".repeat(400) + ")"));
-        Evaluator evaluator = Evaluator.getForCurrentThread();
+        List<Plan> rarePlans = Stream.of(
+                        "(t1 AND SAMPLE(0, 10, salt)) OR (t30 AND NOT SAMPLE(0, 10, salt))",
+                        "t2 AND ANY(s*)",
+                        "AT_LEAST(5, s*, t4*)")
+                .map(this::compileTemplate)
+                .toList();
+        List<Plan> plans = List.of();
         for (int round = 0; round < ROUND_COUNT && !isCancelled.getAsBoolean(); round++) {
-            applyUpdates();
-            RangeVersion version = store.getVersion();
-            for (Plan plan : plans) {
-                evaluator.count(plan, version, IdInterval.ALL);
+            EditPosition earlier = store.getVersion().getEditPosition();
+            applyUpdates(round);
+            if (round % 10 == 0) {
+                plans = random.ints(PLAN_COUNT, 0, TEMPLATES.size())
+                        .mapToObj(index -> compileTemplate(TEMPLATES.get(index)))
+                        .toList();
             }
-            evaluator.countAll(plans, version, new IdInterval(round % 2, Long.MAX_VALUE));
-            evaluator.count(sample, version, IdInterval.ALL);
-            if (round % 8 == 0) {
-                evaluator.count(wideCounter, version, IdInterval.ALL);
-            }
-            Plan plan = plans.get(round % PLAN_COUNT);
-            evaluator.countOverlaps(plans.subList(0, OVERLAP_COUNT), version, IdInterval.ALL);
-            try (Audience audience = evaluator.materialize(plan, version, IdInterval.ALL)) {
-                evaluator.countTags(audience, "", null, TAG_COUNT);
-            }
-            evaluator.select(plan, version, IdInterval.ALL, 100_000, Integer.MAX_VALUE);
+            runCounts(plans, earlier, round);
+            runOtherQueries(plans, plans.get(round % PLAN_COUNT));
+            Evaluator.startCounts(rarePlans, store.getVersion(), IdInterval.ALL).finish();
         }
     }
 
-    /** The tags range from full through dense and clustered to a single member. */
+    private void runCounts(List<Plan> plans, EditPosition earlier, int round) {
+        RangeVersion version = store.getVersion();
+        CountOptions options = new CountOptions(0, 1, round % 4 == 0 ? null : storedSets);
+        for (Plan plan : plans) {
+            Evaluator.startCounts(List.of(plan), version, IdInterval.ALL, options)
+                    .finish();
+            Evaluator.computeCountChange(plan, version, earlier, storedSets, MemoryAccount.UNLIMITED);
+        }
+        CountOptions sharedOptions = round % 8 == 2 ? new CountOptions(1, 2, storedSets) : options;
+        Evaluator.startCounts(plans, version, new IdInterval(round % 2, Long.MAX_VALUE), sharedOptions)
+                .finish();
+    }
+
+    private void runOtherQueries(List<Plan> plans, Plan plan) {
+        RangeVersion version = store.getVersion();
+        Evaluator evaluator = Evaluator.getForCurrentThread();
+        plan.estimateCostNanos(version);
+        evaluator.countOverlaps(plans.subList(0, OVERLAP_COUNT), version, IdInterval.ALL);
+        try (Audience audience = evaluator.materialize(plan, version, IdInterval.ALL)) {
+            evaluator.countTags(audience, "t", null, TAG_COUNT);
+        }
+        evaluator.select(plan, version, IdInterval.ALL, 100_000, Integer.MAX_VALUE);
+    }
+
+    /** The tags {@code t0}, {@code t1} and so on range from full through dense and clustered to a single member. */
     private void loadTags() {
         UpdateBatch.Builder batch = new UpdateBatch.Builder();
         long userCount = (long) CHUNK_COUNT * Bitsets.BITS;
         for (int index = 0; index < TAG_COUNT; index++) {
-            long cardinality = Math.max(1, userCount >> (index / 3));
+            long cardinality = Math.max(1, userCount >> (index / 4));
             LongStream ids =
-                    index % 8 == 0 ? LongStream.range(0, cardinality) : random.longs(cardinality, 0, userCount);
+                    index % 9 == 0 ? LongStream.range(0, cardinality) : random.longs(cardinality, 0, userCount);
             batch.append(UpdateBatch.Kind.ADD, "t" + index, IdSet.of(ids.toArray()));
+        }
+        for (int index = 0; index < SPARSE_TAG_COUNT; index++) {
+            long[] ids = random.longs(1L << random.nextInt(10), 0, userCount).toArray();
+            batch.append(UpdateBatch.Kind.ADD, "s" + index, IdSet.of(ids));
         }
         store.apply(batch.build());
     }
 
-    private void applyUpdates() {
+    /** Some users get a further tile, which most tags lack. The later rounds have deleted users. */
+    private void applyUpdates(int round) {
         UpdateBatch.Builder batch = new UpdateBatch.Builder();
         batch.append(
                 UpdateBatch.Kind.ADD,
                 "t1",
-                IdSet.of(random.longs(100, 0, Bitsets.BITS).toArray()));
+                IdSet.of(random.longs(round % 10 == 0 ? 1_000 : 20, 0, Bitsets.BITS)
+                        .toArray()));
         for (int index = 0; index < 200; index++) {
             batch.append(
                     random.nextInt(4) == 0 ? UpdateBatch.Kind.REMOVE : UpdateBatch.Kind.ADD,
                     "t" + random.nextInt(1 + random.nextInt(TAG_COUNT)),
-                    IdSet.of(random.nextLong((long) (CHUNK_COUNT + 1) * Bitsets.BITS)));
+                    IdSet.of(random.nextLong((long) (CHUNK_COUNT + round % 2) * Bitsets.BITS)));
+        }
+        if (round >= ROUND_COUNT / 8) {
+            batch.append(UpdateBatch.Kind.DELETE_USERS, UpdateBatch.NO_TAG, IdSet.of(random.nextLong(Bitsets.BITS)));
         }
         store.apply(batch.build());
     }
 
-    private Plan generatePlan() {
-        StringBuilder text = new StringBuilder(TEMPLATES.get(random.nextInt(TEMPLATES.size())));
-        for (int index = text.indexOf("?"); index >= 0; index = text.indexOf("?")) {
-            text.replace(index, index + 1, "t" + random.nextInt(TAG_COUNT + 1));
-        }
-        return Plan.compile(ExpressionParser.parse(text.toString()));
+    private Plan compileTemplate(String template) {
+        return Plan.compile(ExpressionParser.parse(PLACEHOLDER
+                .matcher(template)
+                .replaceAll(match -> switch (match.group()) {
+                    case "?" -> "t" + random.nextInt(TAG_COUNT + 1);
+                    case "!" -> "t" + random.nextInt(TAG_COUNT / 3);
+                    default -> {
+                        int first = random.nextInt(TAG_COUNT * 2 / 3);
+                        yield "t" + first + " TO t" + (first + random.nextInt(2, 20));
+                    }
+                })));
     }
 }

@@ -2,11 +2,14 @@
  * Evaluates expressions on one version of a range.
  *
  * <ul>
- *   <li>A {@code Plan} is an {@code Intersection} of unions of tags. Whatever does not fit that form becomes {@code Step}s,
- *       which first compute it into <em>registers</em>: temporary bitsets that the intersection reads like tags.
- *   <li>A {@code Pass} runs the steps for one {@code Window} of tiles after another.
- *   <li>A {@code Scan} computes an intersection in a window, by streaming all operands or by probing with the smallest.
- *   <li>All of these advance in small units, so a {@code SlicedEvaluation} can pause and continue on another thread.
+ *   <li>A {@code Plan} is an expression in canonical form: a tree of {@code Term}s that all ranges share.
+ *   <li>For a {@code Pass} over a range's tiles, the {@code Binder} turns terms into {@code Node}s, which hold the open tags.
+ *   <li>A node is either <em>scanned</em>, which computes its bitsets for a span of tiles, or <em>probed</em> with listed rows. The
+ *       {@code IntersectionNode} chooses, by estimates and by the rows that its first factors leave.
+ *   <li>The {@code PassRunner} gives each of many plans its turn at a span, so that they share memory traffic and equal nodes.
+ *   <li>{@code StoredSets} keeps the unions and counts of often read tags, which then stand in for those tags.
+ *   <li>The {@code ChangeCounter} updates an earlier count from the rows that were edited since.
+ *   <li>All but the last advance in small units, so a {@code SlicedEvaluation} can pause and continue on another thread.
  * </ul>
  */
 package io.orthant.bitmap.evaluation;

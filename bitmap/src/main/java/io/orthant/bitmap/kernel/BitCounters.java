@@ -10,7 +10,7 @@ import static jdk.incubator.vector.VectorOperators.XOR;
 import jdk.incubator.vector.LongVector;
 
 /**
- * One counter per row, stored as one bitset per binary digit. All addresses are those of row 0.
+ * One counter per row, stored as one bitset per binary digit. All addresses are those of the first row.
  *
  * @param digits the lowest of {@code digitCount} digits, at least two, that lie {@code digitStride} bytes apart
  * @param overflow has a bit for each counter that has ever overflowed
@@ -18,16 +18,19 @@ import jdk.incubator.vector.LongVector;
 public record BitCounters(long digits, long digitStride, int digitCount, long overflow) {
     public static final int ADDEND_COUNT = 4;
 
-    /** Adds {@link #ADDEND_COUNT} bitsets to a tile. Carry-save adders leave one carry for the higher digits. */
-    public void addBitsets(int tile, long[] addends) {
+    /**
+     * Adds {@link #ADDEND_COUNT} addends, each {@code tileCount} contiguous bitsets. Carry-save adders leave one carry for the
+     * higher digits.
+     */
+    public void addBitsets(long[] addends, int tileCount) {
         long addend0 = addends[0] & ADDRESS_MASK;
         long addend1 = addends[1] & ADDRESS_MASK;
         long addend2 = addends[2] & ADDRESS_MASK;
         long addend3 = addends[3] & ADDRESS_MASK;
-        long onesAddress = (digits + (long) tile * Bitsets.BYTES) & ADDRESS_MASK;
+        long onesAddress = digits & ADDRESS_MASK;
         long twosAddress = (onesAddress + digitStride) & ADDRESS_MASK;
-        long overflowAddress = (overflow + (long) tile * Bitsets.BYTES) & ADDRESS_MASK;
-        for (int offset = 0; offset < Bitsets.BYTES; offset += VECTOR_BYTES) {
+        long overflowAddress = overflow & ADDRESS_MASK;
+        for (int offset = 0; offset < (tileCount & Bitsets.SPAN_MASK) * Bitsets.BYTES; offset += VECTOR_BYTES) {
             LongVector bits0 = LongVector.fromMemorySegment(SPECIES, ADDRESS_SPACE, addend0 + offset, ORDER);
             LongVector bits1 = LongVector.fromMemorySegment(SPECIES, ADDRESS_SPACE, addend1 + offset, ORDER);
             LongVector bits2 = LongVector.fromMemorySegment(SPECIES, ADDRESS_SPACE, addend2 + offset, ORDER);
@@ -56,41 +59,76 @@ public record BitCounters(long digits, long digitStride, int digitCount, long ov
         }
     }
 
-    /** Adds one bitset to a tile, with the weight of {@code firstDigit}. */
-    void addToDigit(int tile, long addend, int firstDigit) {
-        for (int offset = 0; offset < Bitsets.BYTES; offset += VECTOR_BYTES) {
-            long position = (long) tile * Bitsets.BYTES + offset;
-            LongVector carry =
-                    LongVector.fromMemorySegment(SPECIES, ADDRESS_SPACE, (addend + offset) & ADDRESS_MASK, ORDER);
-            for (int index = firstDigit; index < digitCount; index++) {
-                long address = (digits + index * digitStride + position) & ADDRESS_MASK;
+    /** Adds a number to each counter of {@code tileCount} tiles. The numbers are stored like the counters, with their own stride. */
+    public void addNumbers(long addend, long addendStride, int addendDigitCount, int tileCount) {
+        int commonCount = Math.min(digitCount, addendDigitCount);
+        for (int offset = 0; offset < (tileCount & Bitsets.SPAN_MASK) * Bitsets.BYTES; offset += VECTOR_BYTES) {
+            long address = (digits + offset) & ADDRESS_MASK;
+            long addendAddress = (addend + offset) & ADDRESS_MASK;
+            LongVector carry = LongVector.zero(SPECIES);
+            for (int index = 0; index < commonCount; index++) {
+                LongVector digit = LongVector.fromMemorySegment(SPECIES, ADDRESS_SPACE, address, ORDER);
+                LongVector bits = LongVector.fromMemorySegment(SPECIES, ADDRESS_SPACE, addendAddress, ORDER);
+                LongVector sum = digit.lanewise(XOR, bits);
+                sum.lanewise(XOR, carry).intoMemorySegment(ADDRESS_SPACE, address, ORDER);
+                carry = digit.and(bits).or(sum.and(carry));
+                address = (address + digitStride) & ADDRESS_MASK;
+                addendAddress = (addendAddress + addendStride) & ADDRESS_MASK;
+            }
+            for (int index = commonCount; index < digitCount; index++) {
                 LongVector digit = LongVector.fromMemorySegment(SPECIES, ADDRESS_SPACE, address, ORDER);
                 digit.lanewise(XOR, carry).intoMemorySegment(ADDRESS_SPACE, address, ORDER);
                 carry = digit.and(carry);
+                address = (address + digitStride) & ADDRESS_MASK;
             }
-            long address = (overflow + position) & ADDRESS_MASK;
-            LongVector.fromMemorySegment(SPECIES, ADDRESS_SPACE, address, ORDER)
+            for (int index = commonCount; index < addendDigitCount; index++) {
+                carry = LongVector.fromMemorySegment(SPECIES, ADDRESS_SPACE, addendAddress, ORDER)
+                        .or(carry);
+                addendAddress = (addendAddress + addendStride) & ADDRESS_MASK;
+            }
+            long overflowAddress = (overflow + offset) & ADDRESS_MASK;
+            LongVector.fromMemorySegment(SPECIES, ADDRESS_SPACE, overflowAddress, ORDER)
                     .or(carry)
-                    .intoMemorySegment(ADDRESS_SPACE, address, ORDER);
+                    .intoMemorySegment(ADDRESS_SPACE, overflowAddress, ORDER);
         }
     }
 
-    /** Increments the counter of each row of a {@link RowLists list}. */
-    public void addRows(long rows, int count) {
+    /** Increments the counter of each value of a {@link ValueLists list} in the first tile. Few carries pass the second digit. */
+    public void addValues(long values, int count) {
+        long ones = digits;
+        long twos = digits + digitStride;
         for (int index = 0; index < count; index++) {
-            incrementDigit(Memory.getInt(rows, index), 0);
+            int value = ValueLists.getValue(values, index);
+            int wordIndex = value >>> 5;
+            int carry = 1 << value;
+            int word = Memory.getInt(ones, wordIndex);
+            Memory.putInt(ones, wordIndex, word ^ carry);
+            carry &= word;
+            word = Memory.getInt(twos, wordIndex);
+            Memory.putInt(twos, wordIndex, word ^ carry);
+            carry &= word;
+            for (int digit = 2; digit < digitCount && carry != 0; digit++) {
+                word = Memory.getInt(digits + digit * digitStride, wordIndex);
+                Memory.putInt(digits + digit * digitStride, wordIndex, word ^ carry);
+                carry &= word;
+            }
+            Memory.putInt(overflow, wordIndex, Memory.getInt(overflow, wordIndex) | carry);
         }
     }
 
-    void incrementDigit(int row, int firstDigit) {
-        int carry = 1 << row;
-        for (int digit = firstDigit; digit < digitCount && carry != 0; digit++) {
-            int word = Memory.getInt(digits + digit * digitStride, row >>> 5);
-            Memory.putInt(digits + digit * digitStride, row >>> 5, word ^ carry);
-            carry &= word;
+    /** Sets the counters of {@code tileCount} tiles to {@code value}, without an overflow. */
+    public void resetTiles(long value, int tileCount) {
+        Bitsets.clear(overflow, tileCount);
+        for (int digit = 0; digit < digitCount; digit++) {
+            for (int tile = 0; tile < tileCount; tile++) {
+                Bitsets.fill(digits + digit * digitStride + (long) tile * Bitsets.BYTES, -(value >>> digit & 1));
+            }
         }
-        if (carry != 0) {
-            Bitsets.setBit(overflow, row);
-        }
+    }
+
+    /** Returns the counters that start {@code tileCount} tiles later. */
+    public BitCounters skipTiles(int tileCount) {
+        long offset = (long) tileCount * Bitsets.BYTES;
+        return new BitCounters(digits + offset, digitStride, digitCount, overflow + offset);
     }
 }

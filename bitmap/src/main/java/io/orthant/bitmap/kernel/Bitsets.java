@@ -24,11 +24,12 @@ public final class Bitsets {
     /** A cache line, so that no vector load spans two. */
     public static final int ALIGNMENT = 64;
 
-    /** A read-only bitset without members. */
-    public static final long EMPTY = Arena.global().allocate(BYTES, ALIGNMENT).address();
-
     /** The most contiguous bitsets per operand that a {@link BitsetUnion} or a {@link FusedPass} takes. More gain nothing. */
     public static final int MAX_SPAN_TILES = 4;
+
+    /** A read-only span of bitsets without members. */
+    public static final long EMPTY =
+            Arena.global().allocate((long) MAX_SPAN_TILES * BYTES, ALIGNMENT).address();
 
     /** Changes no valid tile count, but bounds a loop for the JIT, which compiles it better (journal/evaluator.md). */
     static final int SPAN_MASK = 2 * MAX_SPAN_TILES - 1;

@@ -55,6 +55,10 @@ public final class FusedPass {
         return cardinality;
     }
 
+    public int getOperandCount() {
+        return count;
+    }
+
     public void reset() {
         count = 0;
         clauseEnds = 0;

@@ -6,6 +6,7 @@ import static io.orthant.bitmap.kernel.Memory.ORDER;
 
 import java.util.function.LongUnaryOperator;
 import jdk.incubator.vector.IntVector;
+import jdk.incubator.vector.LongVector;
 import jdk.incubator.vector.ShortVector;
 import jdk.incubator.vector.VectorOperators;
 import jdk.incubator.vector.VectorShape;
@@ -26,23 +27,93 @@ public final class RowLists {
 
     private RowLists() {}
 
-    /** Writes the rows of the tiles {@code [fromTile, toTile)} of a list of 16-bit values, which {@code starts} indexes by tile. */
-    public static void expandList(long rows, long starts, long values, int fromTile, int toTile) {
-        long base = rows - (long) Memory.getInt(starts, fromTile) * Integer.BYTES;
+    /**
+     * Writes the rows of the tiles {@code [fromTile, toTile)} of a list of 16-bit values, which {@code starts} and {@code ends} index by
+     * tile. Returns their count.
+     */
+    public static int expandList(long rows, long starts, long ends, long values, int fromTile, int toTile) {
+        int count = 0;
         for (int tile = fromTile; tile < toTile; tile++) {
             IntVector firstRow = IntVector.broadcast(INTS, tile * Bitsets.BITS);
-            long index = Memory.getInt(starts, tile);
-            long end = Memory.getInt(starts, tile + 1);
+            int start = Memory.getInt(starts, tile);
+            int length = Memory.getInt(ends, tile) - start;
+            long source = values + (long) start * Character.BYTES;
+            long target = rows + (long) count * Integer.BYTES;
+            long index = 0;
             do {
                 firstRow.or(ShortVector.fromMemorySegment(
                                         HALF_SHORTS,
                                         ADDRESS_SPACE,
-                                        (values + index * Character.BYTES) & ADDRESS_MASK,
+                                        (source + index * Character.BYTES) & ADDRESS_MASK,
                                         ORDER)
                                 .convertShape(VectorOperators.ZERO_EXTEND_S2I, INTS, 0))
-                        .intoMemorySegment(ADDRESS_SPACE, (base + index * Integer.BYTES) & ADDRESS_MASK, ORDER);
+                        .intoMemorySegment(ADDRESS_SPACE, (target + index * Integer.BYTES) & ADDRESS_MASK, ORDER);
                 index += INTS.length();
-            } while (index < end);
+            } while (index < length);
+            count += length;
+        }
+        return count;
+    }
+
+    /** Writes the rows of the set bits of contiguous bitsets, whose first bit stands for {@code firstRow}, and returns their count. */
+    public static int expandBitsets(long rows, long bitsets, int tileCount, int firstRow) {
+        int count = 0;
+        for (int firstWord = 0; firstWord < tileCount * Bitsets.WORDS; firstWord += Long.SIZE) {
+            long words = (bitsets + (long) firstWord * Long.BYTES) & ADDRESS_MASK;
+            long nonZeroWords = 0;
+            for (int index = 0; index < Long.SIZE; index += Bitsets.SPECIES.length()) {
+                nonZeroWords |= LongVector.fromMemorySegment(
+                                        Bitsets.SPECIES, ADDRESS_SPACE, words + (long) index * Long.BYTES, ORDER)
+                                .compare(VectorOperators.NE, 0L)
+                                .toLong()
+                        << index;
+            }
+            for (; nonZeroWords != 0; nonZeroWords &= nonZeroWords - 1) {
+                int index = Long.numberOfTrailingZeros(nonZeroWords);
+                long word = Memory.getLong(words + (long) index * Long.BYTES);
+                do {
+                    Memory.putInt(
+                            rows,
+                            count++,
+                            firstRow + (firstWord + index) * Long.SIZE + Long.numberOfTrailingZeros(word));
+                    word &= word - 1;
+                } while (word != 0);
+            }
+        }
+        return count;
+    }
+
+    public static int getRow(long rows, int index) {
+        return Memory.getInt(rows, index) & ~MARK;
+    }
+
+    public static void markRow(long rows, int index) {
+        Memory.putInt(rows, index, Memory.getInt(rows, index) | MARK);
+    }
+
+    /** Copies rows without their marks. */
+    public static void copyRows(long target, long rows, int count) {
+        for (int index = 0; index < count; index++) {
+            Memory.putInt(target, index, Memory.getInt(rows, index) & ~MARK);
+        }
+    }
+
+    /** Marks the rows that remain in {@code subset}, which is a {@link #copyRows copy} that filters have shortened. */
+    public static void markSubset(long rows, int count, long subset, int subsetCount) {
+        for (int index = 0, subsetIndex = 0; index < count && subsetIndex < subsetCount; index++) {
+            int row = Memory.getInt(rows, index);
+            int isEqual = (((row ^ Memory.getInt(subset, subsetIndex)) & ~MARK) - 1) >>> 31;
+            Memory.putInt(rows, index, row | isEqual << 31);
+            subsetIndex += isEqual;
+        }
+    }
+
+    /** Adds {@code weight} to the sum of each marked row, and clears the marks. */
+    public static void addMarks(long[] sums, long rows, long weight) {
+        for (int index = 0; index < sums.length; index++) {
+            int row = Memory.getInt(rows, index);
+            sums[index] += weight & row >> 31;
+            Memory.putInt(rows, index, row & ~MARK);
         }
     }
 
@@ -56,13 +127,13 @@ public final class RowLists {
     }
 
     /** Halves the sorted values of the row's tile until one vector compares the rest. */
-    public static void markInList(long rows, int count, long starts, long values, int tileCount) {
+    public static void markInList(long rows, int count, long starts, long ends, long values, int tileCount) {
         for (int index = 0; index < count; index++) {
             int row = Memory.getInt(rows, index);
             int tile = (row & ~MARK) / Bitsets.BITS;
             if (tile < tileCount) {
                 int from = Memory.getInt(starts, tile);
-                int length = Memory.getInt(starts, tile + 1) - from;
+                int length = Memory.getInt(ends, tile) - from;
                 for (; length > COMPARED_VALUES; length -= length >>> 1) {
                     int half = length >>> 1;
                     from += half & ~(((char) row - Memory.getChar(values, from + half)) >> 31);
@@ -91,19 +162,6 @@ public final class RowLists {
             }
             int distances = (row - Memory.getInt(bounds, floor)) | (Memory.getInt(bounds, floor + stride - 1) - row);
             Memory.putInt(rows, index, Memory.getInt(rows, index) | (~distances & MARK));
-        }
-    }
-
-    /** Compares every row with each of a few unsorted {@code members}. */
-    public static void markEqualRows(long rows, int count, long members, int memberCount) {
-        for (long offset = 0; offset < (long) count * Integer.BYTES; offset += INTS.vectorByteSize()) {
-            long address = (rows + offset) & ADDRESS_MASK;
-            IntVector vector = IntVector.fromMemorySegment(INTS, ADDRESS_SPACE, address, ORDER);
-            IntVector marked = vector.or(MARK);
-            for (int index = 0; index < memberCount; index++) {
-                vector = vector.blend(marked, vector.eq(Memory.getInt(members, index)));
-            }
-            vector.intoMemorySegment(ADDRESS_SPACE, address, ORDER);
         }
     }
 

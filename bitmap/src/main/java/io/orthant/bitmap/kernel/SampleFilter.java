@@ -44,6 +44,17 @@ public record SampleFilter(int firstKey, int secondKey, int firstHash, int lastH
         return word;
     }
 
+    public boolean selectsId(long id) {
+        int hash = mixBits(mixBits((int) id ^ firstKey) ^ (int) (id >>> Integer.SIZE) ^ secondKey);
+        return Integer.compareUnsigned(hash - firstHash, lastHash - firstHash) <= 0;
+    }
+
+    private static int mixBits(int value) {
+        int mixed = (value ^ value >>> 16) * FIRST_MULTIPLIER;
+        mixed = (mixed ^ mixed >>> 15) * SECOND_MULTIPLIER;
+        return mixed ^ mixed >>> 15;
+    }
+
     /** Mixes each low half with {@code key} and with the bits of its high half in {@code highMask}. */
     private static void mixHalves(int[] lowHalves, int[] highHalves, int count, int key, int highMask) {
         for (int index = 0; index < count; index += INTS.length()) {

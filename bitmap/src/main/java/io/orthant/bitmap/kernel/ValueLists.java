@@ -66,4 +66,15 @@ public final class ValueLists {
             }
         }
     }
+
+    /** Appends the values whose bit is set in {@code bitset} to the {@code targetCount} at {@code target}; returns the new count. */
+    public static int appendMembers(long target, int targetCount, long values, int count, long bitset) {
+        int newCount = targetCount;
+        for (int index = 0; index < count; index++) {
+            char value = getValue(values, index);
+            putValue(target, newCount & Integer.MAX_VALUE, value);
+            newCount += Bitsets.getBit(bitset, value);
+        }
+        return newCount;
+    }
 }

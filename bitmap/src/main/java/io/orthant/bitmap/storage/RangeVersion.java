@@ -1,14 +1,12 @@
 package io.orthant.bitmap.storage;
 
 import io.orthant.bitmap.IdInterval;
-import io.orthant.bitmap.expression.Expression;
 import io.orthant.bitmap.expression.TagSet;
 import io.orthant.bitmap.ids.IdSet;
 import io.orthant.bitmap.names.TagDictionary;
 import io.orthant.bitmap.names.TagSelection;
 import io.orthant.bitmap.rows.RowDictionary;
 import io.orthant.bitmap.rows.RowSet;
-import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
@@ -177,12 +175,6 @@ public final class RangeVersion {
         return Blocks.isCold(getContent().directory.getHandle(tagId));
     }
 
-    /** Returns whether any one tag would stay resident once it is loaded. */
-    public boolean hasRoomForTag() {
-        return getContent().heap.getBudgetBytes() - content.heap.getUsedBytes()
-                > (long) getTileCount() * Blocks.TILE_BYTES;
-    }
-
     /** Returns a tag's rows, including hidden ones, for use while this version is retained. A cold tag stays cold. */
     public RowSet readRows(TagKey key) {
         return readRows(findId(key));
@@ -241,18 +233,6 @@ public final class RangeVersion {
     /** Like {@link #streamTags}, with IDs. */
     public IntStream streamTagIds(String prefix, @Nullable String fromTag) {
         return getContent().streamIds(TagKey.of(prefix), TagKey.of(fromTag == null ? prefix : fromTag));
-    }
-
-    /** Returns the tags that {@code matcher} stands for. */
-    public Stream<TagKey> streamCandidates(Expression.TagMatcher matcher) {
-        return toKeys(Arrays.stream(listTagIds(content.names.selectTags(matcher))));
-    }
-
-    /** Like {@link #prefetchSlots}. */
-    public int prefetchEntries(TagKey[] keys) {
-        int[] tagIds = new int[keys.length];
-        Arrays.setAll(tagIds, index -> content.findId(keys[index]));
-        return prefetchSlots(tagIds, tagIds.length);
     }
 
     /** Loads the slots of tags with overlapping cache misses. The result only keeps the JIT from removing the loads. */

@@ -19,7 +19,7 @@ import io.orthant.bitmap.rows.RowSet;
  */
 final class TagEditor {
     /** A single edit that would move more values of a packed list gives the list gaps instead. */
-    private static final int MAX_MOVED_VALUE_COUNT = Integer.MAX_VALUE;
+    private static final int MAX_MOVED_VALUE_COUNT = 512;
 
     /** An update of this fraction of a list pays for encoding it again, which also finds runs. */
     private static final int ENCODING_DIVISOR = 2;

@@ -89,26 +89,9 @@ public final class TagView implements AutoCloseable {
         return true;
     }
 
-    /** Opens the tag of {@code owner}, which must stay open longer. */
-    public void shareTag(TagView owner) {
-        close();
-        handle = owner.handle;
-        address = owner.address;
-        encoding = owner.encoding;
-        if (ValueTags.isValueBlock(handle)) {
-            openValues();
-        }
-        wasCold = false;
-    }
-
     /** Returns the tag if it is cold and this view holds its only copy, and otherwise {@link TagDictionary#NO_TAG}. */
     public int getOwnedId() {
         return ownedId;
-    }
-
-    /** Like {@link #getOwnedId}, with null for no tag. */
-    public @Nullable TagKey findOwnedKey() {
-        return owningHeap == null ? null : TagKey.of(owningHeap.getTagDictionary(), ownedId);
     }
 
     @Override
@@ -186,21 +169,8 @@ public final class TagView implements AutoCloseable {
         return encoding == BITSET ? getTileCount() : Blocks.getCount(handle) + Slots.getInlineCount(handle);
     }
 
-    /** No tag has a tail. */
-    public int getTailCount() {
-        return 0;
-    }
-
-    public long getTailAddress() {
-        return 0;
-    }
-
-    public int getTailRow(int index) {
-        throw new IndexOutOfBoundsException(index);
-    }
-
     /** Returns the Java heap that reading a cold tag takes in a range of {@code tileCount} tiles. */
-    public static long computeDecodingBytes(int tileCount) {
+    private static long computeDecodingBytes(int tileCount) {
         return LOAD_BYTES_PER_TILE * Math.min(RowSet.PART_TILES, tileCount);
     }
 

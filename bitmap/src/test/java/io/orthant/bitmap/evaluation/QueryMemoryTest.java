@@ -68,8 +68,12 @@ class QueryMemoryTest implements MemoryAccount {
                             .toArray());
         }
 
-        assertThat(countAll(Collections.nCopies(256, repeat(40, " OR ", "t%d"))))
-                .containsOnly(40 * 3_800);
+        // Equal unions would share their list.
+        List<String> expressions = IntStream.range(0, 256)
+                .mapToObj(index -> repeat(40, " OR ", "t%d") + " OR absent" + index)
+                .toList();
+
+        assertThat(countAll(expressions)).containsOnly(40 * 3_800);
         assertThat(peakBytes).isBetween(8 * MIB, 48 * MIB);
     }
 

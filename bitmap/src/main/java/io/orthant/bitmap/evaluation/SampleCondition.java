@@ -10,59 +10,83 @@ import io.orthant.bitmap.rows.RowDictionary;
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
+import java.util.List;
 
-/** Removes from {@code register} the rows whose ID does not hash into a sample or, if {@code isExcluded}, those that do. */
-record SampleStep(SampleFilter filter, boolean isExcluded, int register) implements TileStep {
-    static Step create(Expression.Sample sample, boolean isExcluded, int register) {
-        if (sample.fromBucket() == sample.toBucket()) {
-            return isExcluded ? _ -> Operation.FINISHED : Step.fillRegister(register, 0);
-        }
+/** The rows whose ID hashes into a sample. */
+record SampleCondition(SampleFilter filter, boolean isEmpty) implements Condition {
+    static SampleCondition of(Expression.Sample sample) {
         try {
             ByteBuffer keys = ByteBuffer.wrap(
                     MessageDigest.getInstance("SHA-256").digest(sample.salt().getBytes(UTF_8)));
-            return new SampleStep(
+            return new SampleCondition(
                     new SampleFilter(
                             keys.getInt(),
                             keys.getInt(),
                             computeFirstHash(sample.fromBucket()),
                             computeFirstHash(sample.toBucket()) - 1),
-                    isExcluded,
-                    register);
+                    sample.fromBucket() == sample.toBucket());
         } catch (NoSuchAlgorithmException e) {
             throw new IllegalStateException("the JDK lacks SHA-256", e);
         }
     }
 
     @Override
-    public void processTile(Window window, int tile) {
-        long bitset = window.locateTile(register, tile);
-        long sparseCost = Bitsets.count(bitset) * Costs.SAMPLE_ROW;
-        if (sparseCost > Costs.SAMPLE_TILE) {
-            filterAllRows(window, bitset, tile * Bitsets.BITS);
-        } else if (sparseCost > 0) {
-            filterMembers(window, bitset, tile * Bitsets.BITS);
-        }
-        window.workspace.cost += Costs.BITSET_TILE + Math.min(sparseCost, Costs.SAMPLE_TILE);
+    public List<Expression.TagTerm> listTagTerms() {
+        return List.of();
     }
 
-    private void filterAllRows(Window window, long bitset, int firstRow) {
-        int[] lowHalves = window.workspace.sampleLowHalves;
-        int[] highHalves = window.workspace.sampleHighHalves;
+    @Override
+    public boolean acceptsUntaggedRows() {
+        return true;
+    }
+
+    @Override
+    public Filter openFilter(Context context) {
+        Workspace workspace = context.getWorkspace();
+        RowDictionary dictionary = context.getVersion().getDictionary();
+        return new Filter() {
+            @Override
+            public long getTileCost() {
+                return Costs.SAMPLE_TILE;
+            }
+
+            @Override
+            public void filterTile(long bitset, int tile) {
+                long sparseCost = Bitsets.count(bitset) * Costs.SAMPLE_ROW;
+                if (isEmpty) {
+                    Bitsets.fill(bitset, 0);
+                } else if (sparseCost > Costs.SAMPLE_TILE) {
+                    filterAllRows(workspace, dictionary, bitset, tile * Bitsets.BITS);
+                } else if (sparseCost > 0) {
+                    filterMembers(workspace, dictionary, bitset, tile * Bitsets.BITS);
+                }
+                workspace.cost += Costs.SCRATCH_TILE + Math.min(sparseCost, Costs.SAMPLE_TILE);
+            }
+
+            @Override
+            public boolean testRow(int row) {
+                return !isEmpty && filter.selectsId(dictionary.getId(row));
+            }
+        };
+    }
+
+    private void filterAllRows(Workspace workspace, RowDictionary dictionary, long bitset, int firstRow) {
+        int[] lowHalves = workspace.sampleLowHalves;
+        int[] highHalves = workspace.sampleHighHalves;
         for (int offset = 0; offset < Bitsets.BITS; offset += lowHalves.length) {
-            window.version.getDictionary().readIds(firstRow + offset, lowHalves, highHalves);
+            dictionary.readIds(firstRow + offset, lowHalves, highHalves);
             filter.hashIds(lowHalves, highHalves, lowHalves.length);
             for (int index = 0; index < lowHalves.length; index += Long.SIZE) {
                 long address = bitset + (offset + index) / Byte.SIZE;
-                Memory.putLong(address, Memory.getLong(address) & ~findRemovedBits(lowHalves, index));
+                Memory.putLong(address, Memory.getLong(address) & filter.selectHashes(lowHalves, index));
             }
         }
     }
 
-    private void filterMembers(Window window, long bitset, int firstRow) {
-        int[] lowHalves = window.workspace.sampleLowHalves;
-        int[] highHalves = window.workspace.sampleHighHalves;
-        char[] offsets = window.workspace.sampleOffsets;
-        RowDictionary dictionary = window.version.getDictionary();
+    private void filterMembers(Workspace workspace, RowDictionary dictionary, long bitset, int firstRow) {
+        int[] lowHalves = workspace.sampleLowHalves;
+        int[] highHalves = workspace.sampleHighHalves;
+        char[] offsets = workspace.sampleOffsets;
         for (int offset = 0; offset < Bitsets.BITS; ) {
             int count = 0;
             for (; offset < Bitsets.BITS && count <= lowHalves.length - Long.SIZE; offset += Long.SIZE) {
@@ -78,16 +102,11 @@ record SampleStep(SampleFilter filter, boolean isExcluded, int register) impleme
             filter.hashIds(lowHalves, highHalves, count);
             for (int index = 0; index < count; index += Long.SIZE) {
                 long validBits = -1L >>> Math.max(0, index + Long.SIZE - count);
-                for (long word = findRemovedBits(lowHalves, index) & validBits; word != 0; word &= word - 1) {
+                for (long word = ~filter.selectHashes(lowHalves, index) & validBits; word != 0; word &= word - 1) {
                     Bitsets.clearBit(bitset, offsets[index + Long.numberOfTrailingZeros(word)]);
                 }
             }
         }
-    }
-
-    private long findRemovedBits(int[] hashes, int fromIndex) {
-        long selectedBits = filter.selectHashes(hashes, fromIndex);
-        return isExcluded ? selectedBits : ~selectedBits;
     }
 
     private static int computeFirstHash(int bucket) {

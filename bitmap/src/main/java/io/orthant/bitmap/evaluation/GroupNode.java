@@ -1,0 +1,89 @@
+package io.orthant.bitmap.evaluation;
+
+import io.orthant.bitmap.storage.TagView;
+import java.util.Arrays;
+
+/** The operands and subterms of a {@link Term.Group}, sorted by how they are read. */
+abstract class GroupNode extends Node {
+    private static final Operand[] NO_OPERANDS = {};
+
+    final Operand[] bitsets;
+    final Operand[] runs;
+
+    /** The lists and single rows. */
+    final Operand[] enumerated;
+
+    final Node[] subterms;
+
+    /** The members of {@link #enumerated} in the tiles of the pass. */
+    final long valueCount;
+
+    /** The scans' form of {@link #enumerated}. */
+    TileLists lists = TileLists.EMPTY;
+
+    /** No operand may be empty in the pass. */
+    GroupNode(Pass pass, Operand[] operands, int count, Node[] subterms) {
+        super(pass);
+        this.subterms = subterms;
+        bitsets = selectOperands(operands, count, TagView.BITSET, TagView.BITSET);
+        runs = selectOperands(operands, count, TagView.RUNS, TagView.RUNS);
+        enumerated = selectOperands(operands, count, TagView.LIST, TagView.ROWS);
+        long enumeratedCount = 0;
+        for (int index = 0; index < count; index++) {
+            Operand operand = operands[index];
+            int elementCount = operand.countElements(pass.fromTile, pass.toTile);
+            if (operand.isEnumerated()) {
+                enumeratedCount += elementCount;
+            } else {
+                cardinality += operand.estimateCardinality(pass.fromTile, elementCount);
+            }
+            scanCost += estimateScanCost(operand, elementCount);
+            probeCost += operand.encoding == TagView.BITSET ? operand.count * Costs.BITSET_PROBE : Costs.SEARCH;
+        }
+        valueCount = enumeratedCount;
+        cardinality += valueCount;
+        if (runs.length + enumerated.length > 0) {
+            scanCost += pass.getTileCount() * Costs.SCRATCH_TILE;
+        }
+        for (Node subterm : subterms) {
+            cardinality += subterm.cardinality;
+            scanCost += subterm.scanCost + pass.getTileCount() * Costs.SCRATCH_TILE;
+            probeCost += subterm.probeCost;
+            usesCandidates |= subterm.usesCandidates;
+        }
+    }
+
+    /** @param elementCount the result of {@link Operand#countElements} */
+    static long estimateScanCost(Operand operand, int elementCount) {
+        return switch (operand.encoding) {
+            case TagView.BITSET -> (long) elementCount * operand.count * Costs.BITSET_TILE;
+            case TagView.RUNS -> elementCount * Costs.RUN;
+            default -> elementCount * Costs.VALUE;
+        };
+    }
+
+    @Override
+    void prepareOwnScans() {
+        lists = enumerated.length == 0 ? TileLists.EMPTY : new TileLists(pass, enumerated);
+        for (Node subterm : subterms) {
+            subterm.prepareScans();
+        }
+    }
+
+    @Override
+    void requestOwnSpan(int fromTile, int toTile) {
+        lists.requestTiles(workspace.prefetcher, fromTile, toTile);
+    }
+
+    private static Operand[] selectOperands(Operand[] operands, int count, int encoding, int otherEncoding) {
+        Operand[] selected = NO_OPERANDS;
+        int selectedCount = 0;
+        for (int index = 0; index < count; index++) {
+            if (operands[index].encoding == encoding || operands[index].encoding == otherEncoding) {
+                selected = selectedCount == 0 ? new Operand[count - index] : selected;
+                selected[selectedCount++] = operands[index];
+            }
+        }
+        return selectedCount == selected.length ? selected : Arrays.copyOf(selected, selectedCount);
+    }
+}

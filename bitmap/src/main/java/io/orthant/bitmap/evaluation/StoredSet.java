@@ -1,0 +1,233 @@
+package io.orthant.bitmap.evaluation;
+
+import io.orthant.bitmap.IdInterval;
+import io.orthant.bitmap.kernel.Bitsets;
+import io.orthant.bitmap.kernel.Memory;
+import io.orthant.bitmap.kernel.RowLists;
+import io.orthant.bitmap.memory.Native;
+import io.orthant.bitmap.memory.NativeHeap;
+import io.orthant.bitmap.storage.EditCursor;
+import io.orthant.bitmap.storage.EditKind;
+import io.orthant.bitmap.storage.EditPosition;
+import io.orthant.bitmap.storage.RangeVersion;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The union of some tag IDs in one range, or the count of them that each row has, at one position of the range's edit stream. A reader of
+ * a later version first applies the edits in between, on a copy if an earlier reader still holds the bitsets. Thread-safe.
+ */
+final class StoredSet {
+    /** Applying more edits than this per tag and tile costs more than building the set again. */
+    private static final int MAX_EDITS_PER_TAG_TILE = 16;
+
+    /** Keeps an update within a slice. */
+    private static final int MAX_EDITS = 50_000;
+
+    final long key;
+    final int[] tagIds;
+    final boolean isCount;
+
+    /** The cost that one use saves. */
+    final long savedCost;
+
+    /** The sum of the savings, as of {@link #scorePeriod}. Readers race on both, which loses at most a use. */
+    long score;
+
+    long scorePeriod;
+
+    private final NativeHeap heap;
+    private final int dictionaryEpoch;
+    private final int digitCount;
+    private EditPosition position;
+    private int tileCount;
+
+    /** Holds the digits from its first cache line on. 0 once the set is discarded. */
+    private long block;
+
+    /** The content is undefined, and the set must not be shared, until the caller has written {@link #getDigits}. */
+    StoredSet(NativeHeap heap, long key, StoredSets.Candidate candidate, RangeVersion version, int dictionaryEpoch) {
+        this.heap = heap;
+        this.key = key;
+        this.dictionaryEpoch = dictionaryEpoch;
+        tagIds = candidate.blocks().copyTagIds(candidate.block());
+        isCount = candidate.isCount();
+        savedCost = candidate.savedCost();
+        digitCount = countDigits(tagIds.length, isCount);
+        position = version.getEditPosition();
+        tileCount = version.getTileCount();
+        block = heap.allocate(computeBytes(digitCount, tileCount));
+    }
+
+    static int countDigits(int tagCount, boolean isCount) {
+        return isCount ? CounterNode.countDigits(tagCount) : 1;
+    }
+
+    static long computeBytes(int digitCount, int tileCount) {
+        return digitCount * Workspace.computeStride(tileCount) + Bitsets.ALIGNMENT;
+    }
+
+    synchronized long getByteCount() {
+        return computeBytes(digitCount, tileCount);
+    }
+
+    synchronized boolean isDiscarded() {
+        return block == 0;
+    }
+
+    synchronized Operand getDigits() {
+        return Operand.ofDigits(
+                (block + Bitsets.ALIGNMENT - 1) & -Bitsets.ALIGNMENT,
+                Workspace.computeStride(tileCount),
+                digitCount,
+                tileCount);
+    }
+
+    /**
+     * Returns the bitsets for {@code version}, which {@code workspace} then holds. Returns null if the version is older than this set, or
+     * if the edits since do not determine its content; the latter discards the set.
+     */
+    @Nullable
+    synchronized Operand openDigits(Workspace workspace, RangeVersion version, int currentEpoch) {
+        EditPosition target = version.getEditPosition();
+        if (block == 0 || isBefore(target, position)) {
+            return null;
+        }
+        if (currentEpoch != dictionaryEpoch || (!target.equals(position) && !tryCatchUp(workspace, version))) {
+            discard();
+            return null;
+        }
+        position = target;
+        long heldBlock = block;
+        heap.retain(heldBlock);
+        workspace.addResource(() -> heap.release(heldBlock));
+        return getDigits();
+    }
+
+    /** Frees the memory, once its readers have finished. */
+    synchronized void discard() {
+        if (block != 0) {
+            heap.release(block);
+            block = 0;
+        }
+    }
+
+    private static boolean isBefore(EditPosition left, EditPosition right) {
+        return left.rowEpoch() == right.rowEpoch()
+                ? left.editCount() < right.editCount()
+                : left.rowEpoch() < right.rowEpoch();
+    }
+
+    /** Changes nothing if it returns false or throws. */
+    private boolean tryCatchUp(Workspace workspace, RangeVersion version) {
+        long maxEditCount = (long) MAX_EDITS_PER_TAG_TILE * tagIds.length * version.getTileCount();
+        EditCursor edits = version.readEditsSince(position, tagIds, (int) Math.min(MAX_EDITS, maxEditCount));
+        if (edits == null) {
+            return false;
+        }
+        workspace.cost += (tagIds.length + edits.getEditCount()) * Costs.SEARCH;
+        int changeCount = 0;
+        int removeCount = 0;
+        int lastTile = 0;
+        while (edits.next()) {
+            switch (edits.getKind()) {
+                case ADD, REMOVE -> {
+                    changeCount++;
+                    removeCount += isRemove(edits) ? 1 : 0;
+                    lastTile = Math.max(lastTile, edits.getRow() >>> IdInterval.CHUNK_BITS);
+                }
+                case VALUE, TOUCHED, CREATED -> {}
+                case UNCHECKED_ADD, UNCHECKED_REMOVE, REPLACED, DROPPED -> {
+                    return false;
+                }
+            }
+        }
+        if (changeCount == 0) {
+            return true;
+        }
+        long scratchPosition = workspace.scratch.getPosition();
+        long removedRows = isCount ? 0 : workspace.allocateRows(removeCount);
+        int removedCount = isCount || removeCount == 0 ? 0 : findRemovedRows(workspace, version, edits, removedRows);
+        if (removedCount >= 0) {
+            if (heap.isShared(block) || lastTile >= tileCount) {
+                copyBlock(workspace, Math.max(tileCount, lastTile + 1));
+            }
+            applyEdits(edits, removedRows, removedCount);
+        }
+        workspace.scratch.releaseTo(scratchPosition);
+        return removedCount >= 0;
+    }
+
+    /** Writes the rows that a tag has lost and no tag has now, and returns their count, or -1 if a tag is cold. */
+    private int findRemovedRows(Workspace workspace, RangeVersion version, EditCursor edits, long rows) {
+        int count = 0;
+        for (edits.rewind(); edits.next(); ) {
+            if (isRemove(edits)) {
+                Memory.putInt(rows, count++, edits.getRow());
+            }
+        }
+        for (int tagId : tagIds) {
+            if (version.isCold(tagId)) {
+                return -1;
+            }
+            Operand tag = workspace.openTag(version, tagId);
+            if (!tag.isEmpty(0)) {
+                tag.markMembers(rows, count);
+                workspace.cost += count * Costs.SEARCH;
+            }
+        }
+        return RowLists.retainRows(rows, count, false);
+    }
+
+    private void applyEdits(EditCursor edits, long removedRows, int removedCount) {
+        Operand digits = getDigits();
+        for (edits.rewind(); edits.next(); ) {
+            boolean isAdd = edits.getKind() == EditKind.ADD;
+            if (isCount && (isAdd || isRemove(edits))) {
+                addToCount(digits, edits.getRow(), isAdd);
+            } else if (isAdd) {
+                Bitsets.setBit(digits.address, edits.getRow());
+            }
+        }
+        for (int index = 0; index < removedCount; index++) {
+            Bitsets.clearBit(digits.address, RowLists.getRow(removedRows, index));
+        }
+    }
+
+    /** Each tag's edits come in order, so no count leaves the range from 0 to the number of tags. */
+    private static void addToCount(Operand digits, int row, boolean isIncrement) {
+        for (int digit = 0; digit < digits.count; digit++) {
+            long bitset = digits.address + digit * digits.getDigitStride();
+            boolean wasSet = Bitsets.getBit(bitset, row) != 0;
+            if (wasSet) {
+                Bitsets.clearBit(bitset, row);
+            } else {
+                Bitsets.setBit(bitset, row);
+            }
+            if (wasSet != isIncrement) {
+                return;
+            }
+        }
+    }
+
+    private void copyBlock(Workspace workspace, int newTileCount) {
+        Operand source = getDigits();
+        long oldBlock = block;
+        block = heap.allocate(computeBytes(digitCount, newTileCount));
+        tileCount = newTileCount;
+        Operand target = getDigits();
+        for (int digit = 0; digit < digitCount; digit++) {
+            long offset = digit * target.getDigitStride();
+            Native.copy(
+                    target.address + offset,
+                    source.address + digit * source.getDigitStride(),
+                    (long) source.tileCount * Bitsets.BYTES);
+            Bitsets.clear(target.getBitset(source.tileCount) + offset, newTileCount - source.tileCount);
+        }
+        heap.release(oldBlock);
+        workspace.cost += (long) digitCount * newTileCount * Costs.BITSET_TILE;
+    }
+
+    private static boolean isRemove(EditCursor edits) {
+        return edits.getKind() == EditKind.REMOVE;
+    }
+}

@@ -1,0 +1,292 @@
+package io.orthant.bitmap.evaluation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.orthant.bitmap.IdInterval;
+import io.orthant.bitmap.expression.ExpressionParser;
+import io.orthant.bitmap.ids.IdSet;
+import io.orthant.bitmap.ids.UpdateBatch;
+import io.orthant.bitmap.ids.UpdateBatch.Kind;
+import io.orthant.bitmap.memory.MemoryAccount;
+import io.orthant.bitmap.memory.NativeHeap;
+import io.orthant.bitmap.storage.EditPosition;
+import io.orthant.bitmap.storage.RangeStore;
+import io.orthant.bitmap.storage.RangeVersion;
+import io.orthant.bitmap.storage.Stores;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.SplittableRandom;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Compares counts through stored sets, and counts that are updated from edits, with those of the evaluator without reuse. */
+class ReuseTest {
+    private static final int TAG_COUNT = 24;
+    private static final int INITIAL_USER_COUNT = 100_000;
+
+    private record EarlierCounts(EditPosition position, int dictionaryEpoch, long[] counts) {}
+
+    private record PausedCounts(RangeVersion version, SlicedEvaluation<long[]> evaluation, long[] expected) {}
+
+    @AutoClose
+    private final NativeHeap heap = new NativeHeap(Long.MAX_VALUE);
+
+    private long maxStoredBytes = Long.MAX_VALUE;
+
+    @AutoClose
+    private final StoredSets storedSets = new StoredSets(() -> maxStoredBytes);
+
+    private final CountOptions options = new CountOptions(0, 1, storedSets);
+    private final List<RangeStore> stores = new ArrayList<>(List.of(RangeStore.create(heap, IdInterval.ALL)));
+    private SplittableRandom random = new SplittableRandom(1);
+    private long userCount = INITIAL_USER_COUNT;
+    private int changeCount;
+
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3, 4, 5, 6})
+    void agreesWithThePlainEvaluatorThroughARandomHistory(long seed) throws IOException {
+        random = new SplittableRandom(seed + Long.getLong("seed", 0));
+        loadTags();
+        List<Plan> plans = Stream.generate(this::drawPlan).limit(40).toList();
+        List<EarlierCounts> history = new ArrayList<>();
+        PausedCounts paused = null;
+        for (int step = 0; step < 150; step++) {
+            RangeStore store = stores.get(random.nextInt(4) > 0 ? 0 : random.nextInt(stores.size()));
+            changeStore(store);
+            RangeVersion version = store.getVersion();
+            long[] expected =
+                    Evaluator.startCounts(plans, version, IdInterval.ALL).finish();
+            assertThat(Evaluator.startCounts(plans, version, IdInterval.ALL, options)
+                            .finish())
+                    .as("step %d", step)
+                    .isEqualTo(expected);
+            for (EarlierCounts earlier : history.subList(Math.max(0, history.size() - 3), history.size())) {
+                checkChanges(plans, version, earlier, expected);
+            }
+            history.add(new EarlierCounts(
+                    version.getEditPosition(), heap.getTagDictionary().getEpoch(), expected));
+            if (paused != null) {
+                checkOldVersion(plans, paused);
+            }
+            paused = random.nextInt(3) == 0 ? pauseCounts(plans, version.retain(), expected) : null;
+        }
+        assertThat(storedSets.getUseCount()).isGreaterThan(10 * storedSets.getBuildCount());
+        assertThat(changeCount).as("counts that edits have changed").isGreaterThan(500);
+    }
+
+    @Test
+    void buildsANewWindowFromTheBlocksOfOthers() {
+        loadTags();
+        for (int round = 0; round < 30; round++) {
+            count("ANY(d0 TO d17)");
+            count("ANY(d7 TO d23)");
+            count("ANY(d" + random.nextInt(1, 8) + " TO d" + random.nextInt(16, 23) + ")");
+        }
+        long buildCount = storedSets.getBuildCount();
+        SlicedEvaluation<long[]> plain = Evaluator.startCounts(
+                List.of(compile("ANY(d8 TO d16)")), stores.getFirst().getVersion(), IdInterval.ALL);
+        plain.finish();
+
+        SlicedEvaluation<long[]> reusing = count("ANY(d8 TO d16)");
+
+        assertThat(reusing.getResult()).isEqualTo(plain.getResult());
+        assertThat(reusing.getCostNanos()).isLessThan(plain.getCostNanos() * 2 / 3);
+        assertThat(storedSets.getBuildCount()).isEqualTo(buildCount);
+    }
+
+    @Test
+    void storesNothingForOneCountAndFreesItsMemoryAtALowerLimit() {
+        loadTags();
+        count("ANY(d*)");
+        assertThat(storedSets.getBuildCount()).isZero();
+        for (int round = 0; round < 20; round++) {
+            count("ANY(d*)");
+        }
+        assertThat(storedSets.getByteCount()).isPositive();
+
+        maxStoredBytes = 0;
+        count("ANY(d*)");
+
+        assertThat(storedSets.getByteCount()).isZero();
+    }
+
+    @Test
+    void keepsTheSetThatSavesMostWhenOnlyFewFit() {
+        loadTags();
+        maxStoredBytes = 2 * StoredSet.computeBytes(1, 2) + 1_000;
+        for (int round = 0; round < 200; round++) {
+            count("d1 OR d2 OR d" + (3 + round % 12));
+            if (round >= 100) {
+                count("d0 OR d1 OR d2 OR d3 OR d4 OR d6 OR d7");
+            }
+        }
+        long useCount = storedSets.getUseCount();
+
+        count("d0 OR d1 OR d2 OR d3 OR d4 OR d6 OR d7");
+
+        assertThat(storedSets.getUseCount()).isEqualTo(useCount + 1);
+        assertThat(storedSets.getBuildCount()).isLessThan(10);
+    }
+
+    private SlicedEvaluation<long[]> count(String expression) {
+        SlicedEvaluation<long[]> evaluation = Evaluator.startCounts(
+                List.of(compile(expression)), stores.getFirst().getVersion(), IdInterval.ALL, options);
+        evaluation.finish();
+        return evaluation;
+    }
+
+    private void checkChanges(List<Plan> plans, RangeVersion version, EarlierCounts earlier, long[] expected) {
+        for (int index = 0; index < plans.size(); index++) {
+            OptionalLong change = Evaluator.computeCountChange(
+                    plans.get(index), version, earlier.position, storedSets, MemoryAccount.UNLIMITED);
+            if (change.isPresent() && heap.getTagDictionary().getEpoch() == earlier.dictionaryEpoch) {
+                assertThat(earlier.counts[index] + change.getAsLong())
+                        .as("%s", plans.get(index).root)
+                        .isEqualTo(expected[index]);
+                changeCount += change.getAsLong() != 0 ? 1 : 0;
+            }
+        }
+    }
+
+    /** The evaluation then holds stored sets, which a newer version must not change. */
+    private PausedCounts pauseCounts(List<Plan> plans, RangeVersion version, long[] expected) {
+        SlicedEvaluation<long[]> evaluation = Evaluator.startCounts(plans, version, IdInterval.ALL, options);
+        for (int slice = 0; slice < plans.size(); slice++) {
+            assertThat(evaluation.runSlice(1)).isFalse();
+        }
+        return new PausedCounts(version, evaluation, expected);
+    }
+
+    private void checkOldVersion(List<Plan> plans, PausedCounts paused) {
+        assertThat(paused.evaluation.finish()).isEqualTo(paused.expected);
+        long[] sums = new long[plans.size()];
+        for (int part = 0; part < 2; part++) {
+            long[] counts = Evaluator.startCounts(
+                            plans, paused.version, IdInterval.ALL, new CountOptions(part, 2, storedSets))
+                    .finish();
+            for (int index = 0; index < sums.length; index++) {
+                sums[index] += counts[index];
+            }
+        }
+        assertThat(sums).isEqualTo(paused.expected);
+        paused.version.release();
+    }
+
+    /** Two thirds of the tags are bitsets, and the others lists. */
+    private void loadTags() {
+        for (int index = 0; index < TAG_COUNT; index++) {
+            long[] users =
+                    random.longs(index % 3 == 2 ? 600 : 9_000, 0, userCount).toArray();
+            Stores.apply(stores.getFirst(), Kind.ADD, "d" + index, users);
+        }
+    }
+
+    private void changeStore(RangeStore store) throws IOException {
+        IdInterval interval = store.getVersion().getInterval();
+        switch (random.nextInt(60)) {
+            case 0, 1 -> Stores.apply(store, Kind.DROP, drawTag());
+            case 2 -> Stores.apply(store, Kind.CLEAR, drawTag());
+            case 3, 4 -> store.saveTag(drawTag(), compile(drawTag() + " AND NOT " + drawTag()));
+            case 5, 6, 7, 8 -> Stores.apply(store, Kind.DELETE_USERS, UpdateBatch.NO_TAG, drawUsers(interval, 30));
+            case 9, 10 -> Stores.apply(store, Kind.ADD, drawTag(), drawUsers(interval, 8_000));
+            case 11 -> {
+                long atId = (random.nextLong(userCount) | 0xFFFF) + 1;
+                if (interval.firstId() < atId && atId <= interval.lastId() && atId < userCount) {
+                    stores.add(store.splitOff(atId));
+                }
+            }
+            case 12 -> Stores.finishCheckpoint(store, store.beginCheckpoint(true), 0);
+            case 13 -> {
+                Stores.finishCheckpoint(store, store.beginCheckpoint(false), 0);
+                store.evictTags(Long.MAX_VALUE);
+                applySmallUpdates(store, interval);
+            }
+            case 14 -> maxStoredBytes = random.nextBoolean() ? Long.MAX_VALUE : 1 << 20;
+            case 15, 16 -> {
+                userCount += 40_000;
+                applySmallUpdates(store, interval);
+            }
+            case 17 -> reuseTagIds(store);
+            default -> applySmallUpdates(store, interval);
+        }
+    }
+
+    /** Drops enough tags for a new epoch of the dictionary, in which new names get their IDs. */
+    private void reuseTagIds(RangeStore store) {
+        String droppedTag = drawTag();
+        stores.forEach(each -> Stores.apply(each, Kind.DROP, droppedTag));
+        for (Kind kind : List.of(Kind.ADD, Kind.DROP)) {
+            UpdateBatch.Builder batch = new UpdateBatch.Builder();
+            for (int index = 0; index < 5_000; index++) {
+                batch.append(kind, "temporary" + index, IdSet.EMPTY);
+            }
+            store.apply(batch.build());
+        }
+        for (RangeStore each : stores) {
+            try {
+                Stores.finishCheckpoint(each, each.beginCheckpoint(false), 0);
+            } catch (IOException e) {
+                throw new AssertionError(e);
+            }
+        }
+        while (heap.getTagDictionary().needsMaintenance()) {
+            heap.getTagDictionary().maintainNames();
+        }
+    }
+
+    /** Edits a few users often, so that edits of one row meet in several tags and undo each other. */
+    private void applySmallUpdates(RangeStore store, IdInterval interval) {
+        long[] users = drawUsers(interval, 6);
+        UpdateBatch.Builder batch = new UpdateBatch.Builder();
+        for (int index = 0; index < 30 && users.length > 0; index++) {
+            long user =
+                    random.nextBoolean() ? users[random.nextInt(users.length)] : interval.firstId() + random.nextInt(4);
+            batch.append(random.nextInt(5) < 2 ? Kind.ADD : Kind.REMOVE, drawTag(), IdSet.of(user));
+        }
+        store.apply(batch.build());
+    }
+
+    private long[] drawUsers(IdInterval interval, int count) {
+        long end = Math.min(userCount - 1, interval.lastId()) + 1;
+        return LongStream.generate(() -> random.nextLong(interval.firstId(), end))
+                .limit(count)
+                .toArray();
+    }
+
+    /** The last few tags do not exist at first. */
+    private String drawTag() {
+        return "d" + random.nextInt(TAG_COUNT + 3);
+    }
+
+    private Plan drawPlan() {
+        List<String> factors =
+                Stream.generate(this::drawFactor).limit(random.nextInt(1, 4)).toList();
+        return compile(String.join(" AND ", factors));
+    }
+
+    private String drawFactor() {
+        int first = random.nextInt(TAG_COUNT - 4);
+        String window = "d" + first + " TO d" + (first + random.nextInt(2, 12));
+        return switch (random.nextInt(12)) {
+            case 0, 1, 2 -> "ANY(" + window + ")";
+            case 3, 4 -> "AT_LEAST(" + random.nextInt(2, 5) + ", " + window + ")";
+            case 5 -> "AT_LEAST(" + random.nextInt(1, 6) + ", d*)";
+            case 6 -> "AT_LEAST(2, " + window + ", " + drawTag() + ", NOT " + drawTag() + ")";
+            case 7 -> "NOT ANY(" + window + ")";
+            case 8 -> "(" + drawTag() + " OR " + drawTag() + " OR " + drawTag() + ")";
+            case 9 -> "((" + drawFactor() + " AND NOT " + drawTag() + ") OR " + drawTag() + ")";
+            case 10 -> "(" + drawTag() + " XOR " + drawFactor() + ")";
+            default -> random.nextBoolean() ? "SAMPLE(0, 60, salt)" : "NOT " + drawTag();
+        };
+    }
+
+    private static Plan compile(String expression) {
+        return Plan.compile(ExpressionParser.parse(expression));
+    }
+}
