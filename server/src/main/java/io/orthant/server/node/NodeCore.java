@@ -68,10 +68,10 @@ public final class NodeCore {
         detector = new FailureDetector(environment, transport);
         if (options.usesRelays()) {
             queries = new QueryCoordinator(environment, transport, detector, replicas, view, FanOut.FORWARD_TREE);
-            writes = new WriteCoordinator(environment, transport, replicas, view, 1);
+            writes = new WriteCoordinator(environment, transport, detector, replicas, view, 1);
         } else {
             queries = new QueryCoordinator(environment, transport, detector, replicas, view);
-            writes = new WriteCoordinator(environment, transport, replicas, view);
+            writes = new WriteCoordinator(environment, transport, detector, replicas, view);
         }
         tagOperations = new TagCoordinator(environment, replicas, queries, writes);
         definitions = new DefinitionCoordinator(environment, replicas, queries, tagOperations);

@@ -85,7 +85,7 @@ public final class FailureDetector {
         boolean wasOnTime = true;
 
         Peer(long now) {
-            lastProbeNanos = now - RESPONSIVE_PROBE_GAP_NANOS;
+            lastProbeNanos = now - MAX_PROBE_GAP_NANOS;
             lastHeardNanos = lastProbeNanos;
             penaltyEndNanos = now;
         }

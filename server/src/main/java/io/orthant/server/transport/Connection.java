@@ -43,16 +43,24 @@ final class Connection extends ByteToMessageDecoder {
     /** Over a second of one peer's replication traffic. A single larger message still passes. */
     private static final long MAX_QUEUED_BYTES = 32L << 20;
 
+    /** Keeps the socket's buffer filled. Further frames stay in {@link #unsentFrames}, where they can expire. */
+    private static final long MAX_WRITING_BYTES = 1L << 20;
+
+    /** @param deadlineNanos the latest of its messages */
+    private record Frame(ByteBuf bytes, long deadlineNanos) {}
+
     private final NettyTransport transport;
     private final boolean isOutgoing;
-    private final ArrayDeque<ByteBuf> unsentFrames = new ArrayDeque<>();
+    private final ArrayDeque<Frame> unsentFrames = new ArrayDeque<>();
     private Lane lane;
     private @Nullable String peerNodeId;
     private @Nullable Hello peerHello;
     private @Nullable Consumer<@Nullable Hello> probeCallback;
     private @Nullable Channel channel;
     private @Nullable ByteBuf openFrame;
+    private long openFrameDeadlineNanos;
     private long queuedBytes;
+    private long writingBytes;
     private boolean isEstablished;
     private boolean isClosed;
     private boolean isFlushScheduled;
@@ -119,10 +127,11 @@ final class Connection extends ByteToMessageDecoder {
     }
 
     /** Encodes {@code message} into the open frame, or returns false if a queue is full. */
-    boolean enqueueMessage(Record message) {
+    boolean enqueueMessage(Record message, long deadlineNanos) {
         if (isClosed || queuedBytes > MAX_QUEUED_BYTES) {
             return false;
         }
+        openFrameDeadlineNanos = openFrame == null ? deadlineNanos : Math.max(openFrameDeadlineNanos, deadlineNanos);
         ByteBuf frame = ensureOpenFrame();
         int start = frame.writerIndex();
         transport.getOptions().codec().encode(message, frame);
@@ -137,28 +146,54 @@ final class Connection extends ByteToMessageDecoder {
             finishOpenFrame();
         }
         idleTicks = 0;
-        isAwaitingReply = true;
+        scheduleFlush();
+        return true;
+    }
+
+    private void scheduleFlush() {
         if (isEstablished && !isFlushScheduled) {
             isFlushScheduled = true;
             transport.scheduleFlush(this);
         }
-        return true;
     }
 
     void flushFrames() {
         isFlushScheduled = false;
         finishOpenFrame();
         if (channel != null && !isClosed) {
-            for (ByteBuf frame = unsentFrames.poll(); frame != null; frame = unsentFrames.poll()) {
-                int byteCount = frame.readableBytes();
-                transport.getMetrics(lane).sentFrameCount++;
-                transport.getMetrics(lane).sentBytes += byteCount;
-                channel.write(frame).addListener(_ -> addQueuedBytes(-byteCount));
+            while (writingBytes < MAX_WRITING_BYTES && !unsentFrames.isEmpty()) {
+                Frame frame = unsentFrames.remove();
+                if (frame.deadlineNanos != Transport.NO_DEADLINE && System.nanoTime() - frame.deadlineNanos > 0) {
+                    discardFrame(frame);
+                } else {
+                    writeFrame(channel, frame.bytes);
+                }
             }
-            owesReply = false;
-            owedTicks = 0;
             channel.flush();
         }
+    }
+
+    private void writeFrame(Channel target, ByteBuf frame) {
+        int byteCount = frame.readableBytes();
+        transport.getMetrics(lane).sentFrameCount++;
+        transport.getMetrics(lane).sentBytes += byteCount;
+        writingBytes += byteCount;
+        // An empty frame gets no reply.
+        isAwaitingReply |= byteCount > Frames.EMPTY_FRAME_BYTES;
+        owesReply = false;
+        owedTicks = 0;
+        target.write(frame).addListener(_ -> {
+            writingBytes -= byteCount;
+            addQueuedBytes(-byteCount);
+            if (!unsentFrames.isEmpty()) {
+                scheduleFlush();
+            }
+        });
+    }
+
+    private void discardFrame(Frame frame) {
+        addQueuedBytes(-frame.bytes.readableBytes());
+        frame.bytes.release();
     }
 
     void sendHello() {
@@ -195,7 +230,7 @@ final class Connection extends ByteToMessageDecoder {
                 && channel != null
                 && channel.isActive()
                 && transport.getOptions().clientSslContext() != null;
-        if (isAwaitingReply
+        if ((isAwaitingReply || !unsentFrames.isEmpty())
                 && ++silentTicks >= (isInTlsHandshake ? TLS_HANDSHAKE_TIMEOUT_TICKS : SILENCE_TIMEOUT_TICKS)) {
             if (channel != null && channel.isActive()) {
                 // Resets the connection; the kernel would otherwise retransmit its buffer for minutes.
@@ -204,7 +239,8 @@ final class Connection extends ByteToMessageDecoder {
             close("no reply for " + silentTicks * TICK_NANOS / 1_000_000 + " ms");
         } else if (++idleTicks >= IDLE_TIMEOUT_TICKS) {
             close("idle");
-        } else if (owesReply && ++owedTicks >= KEEPALIVE_TICKS) {
+        } else if (owesReply && ++owedTicks >= KEEPALIVE_TICKS && unsentFrames.isEmpty()) {
+            openFrameDeadlineNanos = Transport.NO_DEADLINE;
             ensureOpenFrame();
             flushFrames();
         }
@@ -216,10 +252,8 @@ final class Connection extends ByteToMessageDecoder {
         }
         isClosed = true;
         finishOpenFrame();
-        for (ByteBuf frame = unsentFrames.poll(); frame != null; frame = unsentFrames.poll()) {
-            addQueuedBytes(-frame.readableBytes());
-            frame.release();
-        }
+        unsentFrames.forEach(this::discardFrame);
+        unsentFrames.clear();
         if (channel != null) {
             channel.close();
         }
@@ -326,7 +360,6 @@ final class Connection extends ByteToMessageDecoder {
             }
             sendGreeting();
             transport.handleEstablished(this, hello);
-            isAwaitingReply = queuedBytes > 0;
             flushFrames();
         }
     }
@@ -368,7 +401,7 @@ final class Connection extends ByteToMessageDecoder {
 
     private void finishOpenFrame() {
         if (openFrame != null) {
-            unsentFrames.add(Frames.finishFrame(openFrame));
+            unsentFrames.add(new Frame(Frames.finishFrame(openFrame), openFrameDeadlineNanos));
             openFrame = null;
         }
     }

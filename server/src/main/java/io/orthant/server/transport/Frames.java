@@ -19,6 +19,7 @@ final class Frames {
     static final int MAX_BODY_BYTES = 96 << 20;
 
     private static final int HEADER_BYTES = 8;
+    static final int EMPTY_FRAME_BYTES = HEADER_BYTES + 1;
     private static final int INITIAL_FRAME_BYTES = 4096;
 
     /** Above this size, received buffers are chained, since growing one buffer would copy it many times. */

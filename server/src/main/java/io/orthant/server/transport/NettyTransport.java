@@ -126,13 +126,13 @@ public final class NettyTransport implements Transport {
     }
 
     @Override
-    public boolean send(String nodeId, Lane lane, Record message) {
+    public boolean send(String nodeId, Lane lane, Record message, long deadlineNanos) {
         if (nodeId.equals(options.nodeId())) {
             loop.execute(() -> dispatcher.dispatchMessage(nodeId, message));
             return true;
         }
         Connection connection = findOrOpenConnection(nodeId, lane);
-        if (connection == null || !connection.enqueueMessage(message)) {
+        if (connection == null || !connection.enqueueMessage(message, deadlineNanos)) {
             getMetrics(lane).refusedMessageCount++;
             return false;
         }
@@ -171,7 +171,7 @@ public final class NettyTransport implements Transport {
         if (!isSuspended && !address.equals(options.advertisedAddress())) {
             seedConnectionsByAddress
                     .computeIfAbsent(address, _ -> openConnection(address, null, Lane.INTERACTIVE))
-                    .enqueueMessage(message);
+                    .enqueueMessage(message, NO_DEADLINE);
         }
     }
 

@@ -9,6 +9,8 @@ import org.jspecify.annotations.Nullable;
  * event loop may call these methods, and handlers run on it.
  */
 public interface Transport {
+    long NO_DEADLINE = Long.MAX_VALUE;
+
     /** Each lane has its own connection, so that large transfers do not delay small messages. */
     enum Lane {
         /** Counts and other small messages. */
@@ -30,7 +32,12 @@ public interface Transport {
      * @return false if the message was certainly not sent: the address is unknown, connecting has just failed, or the
      *     queue is full
      */
-    boolean send(String nodeId, Lane lane, Record message);
+    default boolean send(String nodeId, Lane lane, Record message) {
+        return send(nodeId, lane, message, NO_DEADLINE);
+    }
+
+    /** Like {@link #send(String, Lane, Record)}, but may drop the message once the loop's clock has passed {@code deadlineNanos}. */
+    boolean send(String nodeId, Lane lane, Record message, long deadlineNanos);
 
     /** Returns whether the connection is established, and messages wait in its queue or the limit of all queues is reached. */
     boolean isCongested(String nodeId, Lane lane);

@@ -33,8 +33,9 @@ public final class SimulatedTransport implements Transport {
         clusterId = network.requiresJoin() ? 0 : 1;
     }
 
+    /** The deadline has no effect, since a simulated link queues messages as a kernel's buffer does. */
     @Override
-    public boolean send(String nodeId, Lane lane, Record message) {
+    public boolean send(String nodeId, Lane lane, Record message, long deadlineNanos) {
         if (nodeId.equals(machine.getNodeId())) {
             process.getEnvironment().loop().execute(() -> dispatcher.dispatchMessage(nodeId, message));
             return true;

@@ -318,6 +318,26 @@ class NettyTransportTest {
     }
 
     @Test
+    void dropsQueuedMessagesAtTheirDeadline() throws Exception {
+        Endpoint sender = new Endpoint("n1", 7);
+        Endpoint receiver = new Endpoint("n2", 7);
+        sender.sendFirstMessage(receiver, createData(1));
+        receiver.takeData();
+
+        sender.runOnLoop(() -> {
+            long now = sender.loop.getNanoTime();
+            for (int number = 2; number < 10; number++) {
+                long deadlineNanos = number % 2 == 0 ? now : now + TimeUnit.MINUTES.toNanos(1);
+                sender.transport.send("n2", Lane.BULK, new Data(number, new byte[1 << 20]), deadlineNanos);
+            }
+        });
+
+        for (int number = 3; number < 10; number += 2) {
+            assertThat(receiver.takeData().number()).isEqualTo(number);
+        }
+    }
+
+    @Test
     void keepsAConnectionOnWhichOnlyOneEndSends() throws Exception {
         Endpoint sender = new Endpoint("n1", 7);
         sender.sendFirstMessage(new Endpoint("n2", 7), createData(1));

@@ -2,7 +2,6 @@ package io.orthant.testkit.simulator;
 
 import io.orthant.server.coordinator.read.protocol.Message;
 import io.orthant.server.coordinator.read.protocol.Request;
-import io.orthant.server.coordinator.write.protocol.WriteMessages.LeaderProbe;
 import io.orthant.server.coordinator.write.protocol.WriteMessages.WriteFrame;
 import io.orthant.server.simulated.CostModel;
 import io.orthant.server.simulated.SimulatedNetwork;
@@ -144,9 +143,9 @@ final class MessageCostMeter implements SimulatedNetwork.MessageCosts {
             case Message.Call call
             when call.request() instanceof Request.Delegate delegate -> "Delegate " + delegate.role();
             case Message.Call call -> "Call " + call.request().getClass().getSimpleName();
+            case WriteFrame frame when frame.proposals().isEmpty() -> "WriteFrame as inquiry";
             case WriteFrame frame ->
                 frame.proposals().getFirst().relay() == null ? "WriteFrame to leader" : "WriteFrame to relay";
-            case LeaderProbe probe when probe.intervals().isEmpty() -> "LeaderProbe as ping";
             default -> message.getClass().getSimpleName();
         };
     }

@@ -9,7 +9,6 @@ import io.orthant.server.simulated.Simulation;
 import java.time.Duration;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Steady updates take about a third of the links' bandwidth, and all disks stall once. */
 class RetryOverloadScenarioTest {
@@ -38,7 +37,6 @@ class RetryOverloadScenarioTest {
 
     /** The clients repeat an update for 30 s by default. */
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void updatesRecoverFromALongStallAlthoughClientsRetry() {
         checkRecovery(Duration.ofSeconds(20), 6);
     }

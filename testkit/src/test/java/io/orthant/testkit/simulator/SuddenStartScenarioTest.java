@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The smallest cluster with relays, on cold code and a quarter of a core per node. See journal/reproducing-the-collapse.md. */
 class SuddenStartScenarioTest {
@@ -17,17 +16,7 @@ class SuddenStartScenarioTest {
     /** The cold nodes can serve about half of the updates, and may refuse the others. */
     private static final double MIN_SUCCESS_SHARE = 0.3;
 
-    /** The only failure that the known issue explains. */
-    private static final class CollapseError extends AssertionError {
-        private static final long serialVersionUID = 1;
-
-        CollapseError(String message) {
-            super(message);
-        }
-    }
-
     @Test
-    @ExpectedToFail(withExceptions = CollapseError.class)
     void suddenStartKeepsGoodputAndRefusesTheExcess() {
         OverloadRun run = new OverloadRun(
                 1,
@@ -40,10 +29,6 @@ class SuddenStartScenarioTest {
         OverloadRun.Window window = run.measureWindow(WINDOW_SECONDS, REQUESTS_PER_SECOND, REQUESTS_PER_SECOND);
 
         String table = "\n" + OverloadRun.HEADER + "\n" + window.row();
-        if (window.updates().getSuccessShare() < MIN_SUCCESS_SHARE
-                && window.updates().getUnavailableCount() > 0) {
-            throw new CollapseError("updates fail with 'no leader with a majority' while all nodes run" + table);
-        }
         for (OverloadRun.Outcomes outcomes : List.of(window.counts(), window.updates())) {
             assertThat(outcomes.getSuccessShare()).as(table).isGreaterThanOrEqualTo(MIN_SUCCESS_SHARE);
             assertThat(outcomes.hasOnlyOverloadErrors()).as(table).isTrue();

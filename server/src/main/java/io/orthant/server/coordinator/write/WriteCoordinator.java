@@ -10,10 +10,14 @@ import io.orthant.client.ErrorCode;
 import io.orthant.client.OrthantException;
 import io.orthant.client.api.StreamChange;
 import io.orthant.client.api.StreamSegment;
+import io.orthant.server.coordinator.write.admission.UpdateAdmission;
+import io.orthant.server.coordinator.write.dispatch.PeerMonitor;
+import io.orthant.server.coordinator.write.dispatch.Permit;
 import io.orthant.server.coordinator.write.dispatch.ProducerPool;
 import io.orthant.server.coordinator.write.dispatch.RelaySelector;
 import io.orthant.server.coordinator.write.dispatch.WriteDispatcher;
 import io.orthant.server.coordinator.write.protocol.WriteBudget;
+import io.orthant.server.coordinator.write.protocol.WriteMessages.Completion;
 import io.orthant.server.coordinator.write.protocol.WriteOptions;
 import io.orthant.server.coordinator.write.protocol.WriteResult;
 import io.orthant.server.coordinator.write.service.WriteService;
@@ -25,6 +29,7 @@ import io.orthant.server.replica.range.RestoreStep;
 import io.orthant.server.replica.range.Write;
 import io.orthant.server.replica.streams.StreamTable;
 import io.orthant.server.replica.tags.TagStep;
+import io.orthant.server.rpc.FailureDetector;
 import io.orthant.server.runtime.Environment;
 import io.orthant.server.runtime.Workers;
 import io.orthant.server.trace.Stage;
@@ -32,6 +37,7 @@ import io.orthant.server.transport.Transport;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -55,18 +61,25 @@ public final class WriteCoordinator {
     private final ClusterView view;
     private final WriteBudget budget;
     private final ProducerPool producers;
+    private final UpdateAdmission admission;
     private final WriteDispatcher dispatcher;
     private final WriteService service;
     private final Counter pairCounter;
 
-    public WriteCoordinator(Environment environment, Transport transport, LocalReplicas replicas, ClusterView view) {
-        this(environment, transport, replicas, view, RelaySelector.DEFAULT_MINIMUM_NODE_COUNT);
+    public WriteCoordinator(
+            Environment environment,
+            Transport transport,
+            FailureDetector detector,
+            LocalReplicas replicas,
+            ClusterView view) {
+        this(environment, transport, detector, replicas, view, RelaySelector.DEFAULT_MINIMUM_NODE_COUNT);
     }
 
     /** @param relayNodeCount the cluster size from which writes go through relays; tests lower it */
     public WriteCoordinator(
             Environment environment,
             Transport transport,
+            FailureDetector detector,
             LocalReplicas replicas,
             ClusterView view,
             int relayNodeCount) {
@@ -74,7 +87,10 @@ public final class WriteCoordinator {
         this.view = view;
         budget = new WriteBudget(environment.heapBytes());
         producers = new ProducerPool(environment);
-        dispatcher = new WriteDispatcher(environment, transport, view, relayNodeCount);
+        PeerMonitor peers = new PeerMonitor(environment.loop(), detector);
+        RelaySelector relays = new RelaySelector(environment.loop(), view, peers, relayNodeCount);
+        admission = new UpdateAdmission(environment, transport, view, peers, relays);
+        dispatcher = new WriteDispatcher(environment, transport, view, peers, relays);
         // With one budget, nodes that are full of their own requests would refuse to relay each other's.
         WriteBudget relayBudget = new WriteBudget(environment.heapBytes() / 2);
         service = new WriteService(environment, transport, replicas, dispatcher, relayBudget);
@@ -88,6 +104,7 @@ public final class WriteCoordinator {
 
     /** Registers the message handlers. Only the event loop may call it. */
     public void start() {
+        admission.start();
         dispatcher.start();
         service.start();
     }
@@ -108,12 +125,19 @@ public final class WriteCoordinator {
                         task -> environment.workers().execute(Workers.Priority.WRITE, task));
     }
 
-    /** Applies the updates of {@code batch} in order, atomically within each range. Returns the count that {@link Operation.Update} describes. */
+    /** Applies the updates of {@code batch} in order, atomically within each range. Returns the count that {@link Operation.Update} describes. Fails with {@code overloaded} if the updates before it take too long. */
     public CompletableFuture<Long> update(UpdateBatch batch, WriteOptions options) {
-        return update(batch, options, null);
+        return update(batch, options, null, true);
     }
 
-    /** Like {@link #update}, for one of the batches that share the producer and sequence of an import. */
+    /** Throws {@code overloaded} if {@link #update} would most likely fail with it, which saves parsing the request. */
+    public void checkCapacity() {
+        if (admission.isFull()) {
+            throw createDelayError();
+        }
+    }
+
+    /** Like {@link #update}, for one of the batches that share the producer and sequence of an import. An import has few batches in flight and so slows down by itself, instead of being refused. */
     public CompletableFuture<Long> importBatch(UpdateBatch batch, long batchIndex, WriteOptions options) {
         String producerId = options.producerId();
         return update(
@@ -123,16 +147,18 @@ public final class WriteCoordinator {
                         ? null
                         : new ProducerPool.Producer(
                                 ImportLanes.toLaneProducerId(producerId, batchIndex),
-                                ImportLanes.toLaneSequence(options.sequence(), batchIndex)));
+                                ImportLanes.toLaneSequence(options.sequence(), batchIndex)),
+                false);
     }
 
     private CompletableFuture<Long> update(
-            UpdateBatch batch, WriteOptions options, ProducerPool.@Nullable Producer lane) {
+            UpdateBatch batch, WriteOptions options, ProducerPool.@Nullable Producer lane, boolean needsPermit) {
         long pairCount = batch.getPairCount();
-        return submit(new Operation.Update(batch.getBytes()), options, lane).thenApply(result -> {
-            pairCounter.increment((double) pairCount);
-            return result.count();
-        });
+        return submit(new Operation.Update(batch.getBytes()), options, lane, needsPermit ? batch : null)
+                .thenApply(result -> {
+                    pairCounter.increment((double) pairCount);
+                    return result.count();
+                });
     }
 
     /** Returns the additions of {@code batch} whose users are unknown, in one batch per range. It changes nothing. */
@@ -177,7 +203,7 @@ public final class WriteCoordinator {
     /** Returns the first ID of each known range, ascending. Ranges never merge, so these stay bounds for good. */
     public CompletableFuture<long[]> listRangeFirstIds() {
         return CompletableFuture.supplyAsync(
-                () -> view.isReady() ? WriteDispatcher.getFirstIds(view.getRoutes(IdInterval.ALL)) : new long[] {0},
+                () -> view.isReady() ? WriteDispatcher.listFirstIds(view, IdInterval.ALL) : new long[] {0},
                 environment.loop());
     }
 
@@ -190,12 +216,18 @@ public final class WriteCoordinator {
     }
 
     private CompletableFuture<WriteResult> submit(Operation operation, WriteOptions options) {
-        return submit(operation, options, null);
+        return submit(operation, options, null, null);
     }
 
-    /** @param lane replaces the producer and sequence of {@code options}, unless it is null */
+    /**
+     * @param lane replaces the producer and sequence of {@code options}, unless it is null
+     * @param admittedBatch the batch of {@code operation} if it needs a permit, and otherwise null
+     */
     private CompletableFuture<WriteResult> submit(
-            Operation operation, WriteOptions options, ProducerPool.@Nullable Producer lane) {
+            Operation operation,
+            WriteOptions options,
+            ProducerPool.@Nullable Producer lane,
+            @Nullable UpdateBatch admittedBatch) {
         long charge = WriteBudget.computeCharge(operation);
         int byteCount = WriteBudget.getByteCount(operation);
         if (operation.isUpdate() && byteCount > MAX_BATCH_BYTES) {
@@ -218,18 +250,24 @@ public final class WriteCoordinator {
         CompletableFuture<WriteResult> future = new CompletableFuture<>();
         long deadlineNanos =
                 environment.loop().getNanoTime() + options.timeout().toNanos();
-        environment.loop().execute(() -> {
+        Consumer<@Nullable Permit> starter = permit -> {
+            if (permit == null) {
+                budget.release(charge);
+                future.completeExceptionally(createDelayError());
+                return;
+            }
             ProducerPool.Producer producer = options.producerId() == null
                     ? producers.acquireProducer()
                     : lane != null ? lane : new ProducerPool.Producer(options.producerId(), options.sequence());
             if (producer == null) {
+                permit.release(Completion.OTHER);
                 budget.release(charge);
                 future.completeExceptionally(createOverloadError("too many writes without a producer_id"));
                 return;
             }
             Write write = new Write(IdInterval.ALL, producer.id(), producer.sequence(), operation);
             options.trace().endStage(Stage.ADMISSION, environment.loop().getNanoTime());
-            dispatcher.submitWrite(write, 0, deadlineNanos, options.trace(), result -> {
+            dispatcher.submitWrite(write, 0, deadlineNanos, permit, options.trace(), result -> {
                 budget.release(charge);
                 if (options.producerId() == null) {
                     producers.releaseProducer(producer);
@@ -240,8 +278,21 @@ public final class WriteCoordinator {
                     future.completeExceptionally(result.toException(options));
                 }
             });
+        };
+        environment.loop().execute(() -> {
+            if (admittedBatch == null || !view.isReady()) {
+                starter.accept(Permit.createUntracked(0));
+            } else {
+                admission.acquirePermit(admittedBatch, charge, deadlineNanos, starter);
+            }
         });
         return future;
+    }
+
+    private static OrthantException createDelayError() {
+        return new OrthantException(
+                ErrorCode.OVERLOADED,
+                "updates arrive faster than the cluster, or a range of this request, acknowledges them; nothing was applied");
     }
 
     private OrthantException createOverloadError(String load) {

@@ -241,7 +241,7 @@ final class ReadCluster {
         Placement placement = new Placement(environment, transport, replicas, options);
         FailureDetector detector = new FailureDetector(environment, transport);
         detector.start();
-        WriteCoordinator writes = new WriteCoordinator(environment, transport, replicas, placement.getView());
+        WriteCoordinator writes = new WriteCoordinator(environment, transport, detector, replicas, placement.getView());
         QueryCoordinator queries =
                 new QueryCoordinator(environment, transport, detector, replicas, placement.getView(), fanOut);
         TagCoordinator tags = new TagCoordinator(environment, replicas, queries, writes);

@@ -5,8 +5,7 @@ import io.orthant.bitmap.ids.IdSet;
 import io.orthant.bitmap.ids.UpdateBatch;
 import io.orthant.raft.Configuration;
 import io.orthant.raft.Member;
-import io.orthant.server.codec.RecordCodec;
-import io.orthant.server.coordinator.write.protocol.WriteMessages;
+import io.orthant.server.node.WireFormat;
 import io.orthant.server.placement.cluster.ClusterView;
 import io.orthant.server.placement.cluster.NodeInfo;
 import io.orthant.server.placement.cluster.NodeState;
@@ -22,6 +21,7 @@ import io.orthant.server.replica.range.ReplicaStatus;
 import io.orthant.server.replica.range.Write;
 import io.orthant.server.replica.tags.TagOperation;
 import io.orthant.server.replica.tags.TagStep;
+import io.orthant.server.rpc.FailureDetector;
 import io.orthant.server.runtime.EventLoop;
 import io.orthant.server.simulated.SimulatedMachine;
 import io.orthant.server.simulated.SimulatedProcess;
@@ -51,6 +51,12 @@ final class FakeCluster {
         long term = 1;
         boolean isBusy;
         int proposalCount;
+        long commitNanos = 2_000_000;
+
+        /** The time for which each proposal delays the later ones. */
+        long serviceNanos;
+
+        long idleNanos;
         WeakReference<Operation> lastOperation;
         LocalReplica.WriteCallback lastCallback;
         final Map<String, Long> sequences = new HashMap<>();
@@ -84,7 +90,7 @@ final class FakeCluster {
     private final List<NodeInfo> nodes = new ArrayList<>();
 
     FakeCluster(long seed, int nodeCount, int rangeCount, int relayNodeCount) {
-        simulation = new Simulation(seed, RecordCodec.createExtensible(WriteMessages.TYPES));
+        simulation = new Simulation(seed, WireFormat.CODEC);
         for (int index = 0; index < nodeCount; index++) {
             String nodeId = "n" + index;
             machines.put(nodeId, simulation.addMachine(nodeId));
@@ -104,9 +110,12 @@ final class FakeCluster {
         }
         machines.forEach((nodeId, machine) -> {
             SimulatedProcess process = machine.startProcess();
+            FailureDetector detector = new FailureDetector(process.getEnvironment(), process.getTransport());
+            detector.start();
             WriteCoordinator coordinator = new WriteCoordinator(
                     process.getEnvironment(),
                     process.getTransport(),
+                    detector,
                     createReplicas(nodeId, process.getEnvironment().loop()),
                     createView(),
                     relayNodeCount);
@@ -196,8 +205,9 @@ final class FakeCluster {
                             // As its count, a range reports how many of the first 1,000 chunks it covers.
                             IdInterval counted = write.interval().intersect(new IdInterval(0, (1000L << 16) - 1));
                             long count = (counted.lastId() - counted.firstId() + 1) >> 16;
+                            range.idleNanos = Math.max(range.idleNanos, simulation.getNanoTime()) + range.serviceNanos;
                             return loop.schedule(
-                                    2_000_000,
+                                    range.idleNanos - simulation.getNanoTime() + range.commitNanos,
                                     () -> ((LocalReplica.WriteCallback) arguments[1]).onOutcome(outcome, count));
                         }));
     }

@@ -257,7 +257,8 @@ class WriteCoordinatorTest {
         simulation.runFor(Duration.ofSeconds(1));
 
         assertThat(awaitFailure(futures.getLast()).getCode()).isEqualTo(ErrorCode.OVERLOADED);
-        assertThat(cluster.addCounts).hasSizeBetween(1000, hasProducerIds ? 9000 : 1000);
+        assertThat(cluster.addCounts).hasSizeBetween(1000, 9000);
+        assertThat(cluster.getRange(0).sequences).hasSizeLessThanOrEqualTo(hasProducerIds ? 9000 : 1000);
         for (int index = 0; index < futures.size(); index++) {
             checkOutcome(IdSet.of(index), futures.get(index));
         }

@@ -42,9 +42,6 @@ final class LeaderLocator {
     /** A search outlives its last waiter by about 10 s, so that later writes to a lost range fail at once. */
     private static final int IDLE_ROUND_COUNT = 160;
 
-    /** Limits the probes for a leader that is alive but slow. */
-    private static final long VERIFICATION_PERIOD_NANOS = MILLISECONDS.toNanos(100);
-
     private final String localNodeId;
     private final EventLoop loop;
     private final Transport transport;
@@ -79,25 +76,15 @@ final class LeaderLocator {
         return search != null && search.isActive ? search : null;
     }
 
-    void startSearch(Route route) {
-        if (findActiveSearch(route) == null) {
-            Search search = new Search(route.getInterval().firstId());
+    /** Returns the active search, which it starts if there is none. */
+    Search ensureSearch(Route route) {
+        Search search = findActiveSearch(route);
+        if (search == null) {
+            search = new Search(route.getInterval().firstId());
             searches.put(search.firstId, search);
             runRound(search);
         }
-    }
-
-    /** Starts a search unless one has just ended, and returns the active search, if any. */
-    @Nullable
-    Search verifyLeader(Route route) {
-        Search previous = searches.get(route.getInterval().firstId());
-        if (previous == null || loop.getNanoTime() - previous.endNanos >= VERIFICATION_PERIOD_NANOS) {
-            startSearch(route);
-        }
-        Search search = findActiveSearch(route);
-        if (search != null) {
-            search.lastUsedRound = search.round;
-        }
+        search.lastUsedRound = search.round;
         return search;
     }
 
@@ -179,7 +166,6 @@ final class LeaderLocator {
         private int round;
         private int lastUsedRound;
         private long term;
-        private long endNanos = loop.getNanoTime();
 
         private Search(long firstId) {
             this.firstId = firstId;
@@ -196,6 +182,18 @@ final class LeaderLocator {
                 Answer answer = answers.get(voter.nodeId());
                 return round - (answer == null ? 0 : answer.round()) < SILENT_ROUND_COUNT;
             });
+        }
+
+        /** Returns whether the range is known to have no leader, as opposed to one that has not answered yet. */
+        boolean isLeaderless(Route route) {
+            if (hasLostMajority(route)) {
+                return true;
+            }
+            return answers.isEmpty()
+                    ? peers.isDisconnected(route.getPreferredNodeId())
+                    : answers.values().stream()
+                            .allMatch(answer ->
+                                    answer.leaderNodeId() == null || peers.isDisconnected(answer.leaderNodeId()));
         }
 
         /** Returns another member that still follows a leader which this node has long been unable to reach. */
@@ -217,7 +215,6 @@ final class LeaderLocator {
 
         private void end() {
             isActive = false;
-            endNanos = loop.getNanoTime();
             loop.execute(this::runWaiters);
         }
 

@@ -2,78 +2,63 @@ package io.orthant.server.coordinator.write.dispatch;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import io.orthant.server.coordinator.write.protocol.WriteMessages.LeaderProbe;
+import io.orthant.server.rpc.FailureDetector;
 import io.orthant.server.runtime.EventLoop;
-import io.orthant.server.transport.Transport;
-import java.util.HashMap;
-import java.util.List;
-import java.util.Map;
 
-/** Tracks the nodes that should get no part until they have sent something. Only the event loop may call it. */
-final class PeerMonitor {
-    /** Many round trips, and longer than a young collection; a false suspicion costs one duplicate. */
-    private static final long PING_TIMEOUT_NANOS = MILLISECONDS.toNanos(100);
+/**
+ * The write path's use of the {@link FailureDetector}. A node is <em>late</em> if it owes a reply, which costs only a ping. It is
+ * <em>silent</em> if it is disconnected or has sent nothing since that ping, and only then is its work sent elsewhere. Only the
+ * event loop may call it.
+ */
+public final class PeerMonitor {
+    /** How often the owner of an unanswered request looks at its node. */
+    public static final long CHECK_PERIOD_NANOS = MILLISECONDS.toNanos(30);
 
-    /** An overloaded node still sends something within this time. */
-    private static final long LOST_NANOS = MILLISECONDS.toNanos(600);
+    /** An overloaded node still sends something within this time, which is shorter than an election. */
+    public static final long LONG_SILENCE_NANOS = MILLISECONDS.toNanos(600);
 
-    private static final LeaderProbe PING = new LeaderProbe(List.of());
+    /** Many round trips, and longer than a young collection. A false suspicion costs one duplicate. */
+    static final long SHORT_SILENCE_NANOS = MILLISECONDS.toNanos(85);
 
-    private record Silence(long suspectedFromNanos, long nextPingNanos) {}
+    /** The age of a request at which its node is pinged about once per {@link #SHORT_SILENCE_NANOS}. */
+    static final long MIN_PING_AGE_NANOS = MILLISECONDS.toNanos(240);
 
     private final EventLoop loop;
-    private final Transport transport;
-    private final Map<String, Silence> silentNodes = new HashMap<>();
-    private final Map<String, Long> lastMessageNanosByNodeId = new HashMap<>();
+    private final FailureDetector detector;
+    private long lastPingNanos;
+    private boolean isTicking;
 
-    PeerMonitor(EventLoop loop, Transport transport) {
+    public PeerMonitor(EventLoop loop, FailureDetector detector) {
         this.loop = loop;
-        this.transport = transport;
+        this.detector = detector;
     }
 
-    void recordMessage(String nodeId) {
-        silentNodes.remove(nodeId);
-        lastMessageNanosByNodeId.put(nodeId, loop.getNanoTime());
+    public void recordMessage(String nodeId) {
+        detector.recordMessage(nodeId);
     }
 
-    void suspectNode(String nodeId) {
-        long now = loop.getNanoTime();
-        Silence silence = silentNodes.get(nodeId);
-        silentNodes.put(nodeId, new Silence(now - LOST_NANOS, silence == null ? now : silence.nextPingNanos()));
+    public void recordDisconnect(String nodeId) {
+        detector.recordDisconnect(nodeId);
     }
 
-    /**
-     * Pings a node that owes a reply, unless it has sent something in the later half of {@code requestAgeNanos}. During an
-     * election every entry node waits for the same relays, so pings at a fixed rate would overload them.
-     */
-    void pingLateNode(String nodeId, long requestAgeNanos) {
-        Long lastMessageNanos = lastMessageNanosByNodeId.get(nodeId);
-        if (lastMessageNanos == null
-                || loop.getNanoTime() - lastMessageNanos >= Math.min(requestAgeNanos / 2, LOST_NANOS)) {
-            pingNode(nodeId);
+    /** Pings a node that owes a reply, the less often the older the request is. */
+    public void pingNode(String nodeId, long requestAgeNanos) {
+        detector.probeBusyNode(nodeId, Math.max(requestAgeNanos, MIN_PING_AGE_NANOS));
+        lastPingNanos = loop.getNanoTime();
+        if (!isTicking) {
+            isTicking = true;
+            detector.getTicker().addPoller(() -> {
+                isTicking = loop.getNanoTime() - lastPingNanos < 2 * CHECK_PERIOD_NANOS;
+                return isTicking;
+            });
         }
     }
 
-    /** Sends a ping, at most one per timeout. The node is suspected unless it sends something in time. */
-    void pingNode(String nodeId) {
-        long now = loop.getNanoTime();
-        Silence silence = silentNodes.get(nodeId);
-        if (silence == null || now - silence.nextPingNanos() >= 0) {
-            long timeoutNanos = now + PING_TIMEOUT_NANOS;
-            silentNodes.put(
-                    nodeId, new Silence(silence == null ? timeoutNanos : silence.suspectedFromNanos(), timeoutNanos));
-            transport.send(nodeId, Transport.Lane.INTERACTIVE, PING);
-        }
+    public boolean isSilent(String nodeId, long durationNanos) {
+        return detector.isSilent(nodeId, durationNanos);
     }
 
-    /** Returns whether the node is disconnected, or has been suspected for long. */
-    boolean isLost(String nodeId) {
-        Silence silence = silentNodes.get(nodeId);
-        return silence != null && loop.getNanoTime() - silence.suspectedFromNanos() >= LOST_NANOS;
-    }
-
-    boolean isSuspected(String nodeId) {
-        Silence silence = silentNodes.get(nodeId);
-        return silence != null && loop.getNanoTime() - silence.suspectedFromNanos() >= 0;
+    boolean isDisconnected(String nodeId) {
+        return detector.isSilent(nodeId, Long.MAX_VALUE);
     }
 }

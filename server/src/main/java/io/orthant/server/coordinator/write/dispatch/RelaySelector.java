@@ -1,6 +1,5 @@
 package io.orthant.server.coordinator.write.dispatch;
 
-import io.orthant.bitmap.IdInterval;
 import io.orthant.server.placement.cluster.ClusterView;
 import io.orthant.server.placement.cluster.NodeInfo;
 import io.orthant.server.placement.cluster.RoleEligibility;
@@ -8,7 +7,10 @@ import io.orthant.server.placement.cluster.Route;
 import io.orthant.server.placement.policy.CellRole;
 import io.orthant.server.placement.policy.NodeCells;
 import io.orthant.server.runtime.EventLoop;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -23,15 +25,24 @@ public final class RelaySelector {
     /** Below this size a direct fan-out takes at most 3 ms, about what the extra hop would cost. */
     public static final int DEFAULT_MINIMUM_NODE_COUNT = 32;
 
+    /** The cells whose leaders an entry node may contact itself, since their relays are silent. It bounds the node's peers. */
+    private static final int MAX_BYPASSED_CELL_COUNT = 2;
+
+    /** A cell counts as bypassed for this long after the last part. */
+    private static final long BYPASS_NANOS = TimeUnit.SECONDS.toNanos(10);
+
+    private final EventLoop loop;
     private final ClusterView view;
     private final PeerMonitor peers;
     private final RoleEligibility eligibility;
     private final int minimumNodeCount;
+    private final Map<Integer, Long> bypassNanosByCellIndex = new HashMap<>();
     private List<NodeInfo> nodes = List.of();
     private NodeCells cells;
     private List<List<String>> candidatesByCellIndex = List.of();
 
-    RelaySelector(EventLoop loop, ClusterView view, PeerMonitor peers, int minimumNodeCount) {
+    public RelaySelector(EventLoop loop, ClusterView view, PeerMonitor peers, int minimumNodeCount) {
+        this.loop = loop;
         this.view = view;
         this.peers = peers;
         eligibility = new RoleEligibility(loop, view);
@@ -39,39 +50,65 @@ public final class RelaySelector {
         cells = createCells();
     }
 
-    /** Returns whether a request for {@code interval} goes through relays. Precedes {@link #selectRelay}. */
-    boolean isRelayed(IdInterval interval) {
-        if (view.getNodes().size() < minimumNodeCount || !interval.equals(IdInterval.ALL)) {
+    /** Returns the node that admits wide updates, which has no other role in a healthy cluster, or null if the cluster uses no relays. */
+    public @Nullable String findArbiter() {
+        return !hasRelays()
+                ? null
+                : candidatesByCellIndex.getLast().reversed().stream()
+                        .filter(eligibility::isEligible)
+                        .findFirst()
+                        .orElse(null);
+    }
+
+    public int getCellCount() {
+        return candidatesByCellIndex.size();
+    }
+
+    /** Returns whether the cluster is large enough for relays. Precedes {@link #selectRelay}. */
+    boolean hasRelays() {
+        if (view.getNodes().size() < minimumNodeCount) {
             return false;
         }
         if (!nodes.equals(view.getNodes())) {
             nodes = view.getNodes();
             cells = createCells();
-            // One node of each zone is tried before the entry node coordinates a part.
             candidatesByCellIndex = IntStream.range(0, cells.getCells().size())
-                    .mapToObj(index -> CellRole.RELAY.listCandidates(cells, index).stream()
-                            .limit(CellRole.OWN_CANDIDATE_COUNT)
-                            .toList())
+                    .mapToObj(index -> CellRole.RELAY.listCandidates(cells, index))
                     .toList();
         }
         return true;
     }
 
-    /** Returns the first candidate in the leader's cell that seems alive, or null if there is none. */
+    /** Returns the first of three candidates in the leader's cell that is not silent, or null. They are in different zones. */
     @Nullable
-    String selectRelay(Route route) {
-        boolean isSubstitute = false;
+    String selectRelay(Route route, WritePart part) {
+        int rank = 0;
         for (String candidate : candidatesByCellIndex.get(cells.getCellIndex(route.getPreferredNodeId()))) {
-            if (eligibility.isEligible(candidate)) {
+            if (rank < CellRole.OWN_CANDIDATE_COUNT && eligibility.isEligible(candidate)) {
                 // A substitute that is late too points to load, which each further relay would increase.
-                if (!(isSubstitute ? peers.isLost(candidate) : peers.isSuspected(candidate))) {
+                if (peers.isSilent(
+                        candidate, rank == 0 ? part.request.getMaxSilenceNanos() : PeerMonitor.LONG_SILENCE_NANOS)) {
+                    peers.pingNode(candidate, 0);
+                } else if (!candidate.equals(part.failedRelayNodeId)) {
                     return candidate;
                 }
-                peers.pingNode(candidate);
-                isSubstitute = true;
+                rank++;
             }
         }
         return null;
+    }
+
+    /** Returns whether this node may send parts to the leaders in the cell of {@code route} itself. */
+    boolean tryBypassRelays(Route route) {
+        long now = loop.getNanoTime();
+        bypassNanosByCellIndex.values().removeIf(bypassNanos -> now - bypassNanos > BYPASS_NANOS);
+        int cellIndex = cells.getCellIndex(route.getPreferredNodeId());
+        if (bypassNanosByCellIndex.size() >= MAX_BYPASSED_CELL_COUNT
+                && !bypassNanosByCellIndex.containsKey(cellIndex)) {
+            return false;
+        }
+        bypassNanosByCellIndex.put(cellIndex, now);
+        return true;
     }
 
     private NodeCells createCells() {

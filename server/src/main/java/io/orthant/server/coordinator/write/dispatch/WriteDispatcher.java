@@ -3,11 +3,12 @@ package io.orthant.server.coordinator.write.dispatch;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.micrometer.core.instrument.Counter;
+import io.orthant.bitmap.IdInterval;
 import io.orthant.bitmap.ids.UpdateBatch;
 import io.orthant.server.coordinator.write.dispatch.WritePart.Attempt;
 import io.orthant.server.coordinator.write.protocol.WriteBudget;
-import io.orthant.server.coordinator.write.protocol.WriteMessages.Proposal;
-import io.orthant.server.coordinator.write.protocol.WriteMessages.Relay;
+import io.orthant.server.coordinator.write.protocol.WriteMessages.Completion;
+import io.orthant.server.coordinator.write.protocol.WriteMessages.LostReply;
 import io.orthant.server.coordinator.write.protocol.WriteMessages.RelayReply;
 import io.orthant.server.coordinator.write.protocol.WriteMessages.ReplicaReply;
 import io.orthant.server.coordinator.write.protocol.WriteMessages.Reply;
@@ -20,6 +21,7 @@ import io.orthant.server.placement.cluster.Route;
 import io.orthant.server.replica.range.Operation;
 import io.orthant.server.replica.range.Outcome;
 import io.orthant.server.replica.range.Write;
+import io.orthant.server.rpc.Backoff;
 import io.orthant.server.runtime.Environment;
 import io.orthant.server.runtime.EventLoop;
 import io.orthant.server.runtime.Workers;
@@ -30,43 +32,32 @@ import io.orthant.server.transport.Transport;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Cuts requests at range bounds and retries each part until it is acknowledged or fails. A late reply triggers only small
- * probes; the part itself is sent again when they find another leader, so slowness does not multiply the load. Only the
- * event loop may call it.
+ * Cuts requests at range bounds and retries each part until it is acknowledged or fails. A part that is only late causes a ping
+ * of its node and an inquiry, so slowness does not multiply the load. It is sent again only if it was refused or lost, its relay
+ * is silent, or its range has another leader. Only the event loop may call it.
  */
 public final class WriteDispatcher {
-    /** How often a request looks for late replies; most requests finish before the first check. */
-    private static final long CHECK_PERIOD_NANOS = MILLISECONDS.toNanos(35);
-
-    /** For a request that only waits for leaders. A relay holds thousands of them during an election. */
-    private static final long WAITING_CHECK_PERIOD_NANOS = MILLISECONDS.toNanos(140);
-
     /** Above a relay's pause plus a commit, so that a healthy relay is rarely pinged. */
     private static final long LATE_RELAY_NANOS = MILLISECONDS.toNanos(60);
 
-    /** Far above a pause of the sender plus a commit, so that probes do not feed an overload; far below an election. */
-    private static final long LATE_REPLY_NANOS = MILLISECONDS.toNanos(200);
+    /** Far above a pause of the sender plus a commit, and far below an election. */
+    private static final long LATE_LEADER_NANOS = MILLISECONDS.toNanos(120);
 
-    /** Covers a message that was lost without a disconnect. Doubles with each unanswered attempt. */
-    private static final long RESEND_NANOS = MILLISECONDS.toNanos(1000);
+    /** Covers a message that was lost without a disconnect. */
+    private static final long INQUIRY_PERIOD_NANOS = MILLISECONDS.toNanos(1000);
 
-    /** Longer than an election, which a relay waits out by itself. A copy would only double the parts that it holds. */
-    private static final long RELAYED_RESEND_NANOS = MILLISECONDS.toNanos(2000);
-
-    /** Large parts get extra time before a resend, as if they were replicated at 1 MB/s. */
-    private static final long RESEND_NANOS_PER_BYTE = 1000;
-
-    /** Retries back off from 1 ms to 2^7 ms. */
-    private static final int MAX_BACKOFF_EXPONENT = 7;
+    private static final Backoff BACKOFF = new Backoff(MILLISECONDS.toNanos(1), MILLISECONDS.toNanos(128));
 
     /** A part sees two fresh probe rounds before it fails, in case its range has just recovered. */
     private static final int MIN_PROBE_ROUNDS = 2;
@@ -87,38 +78,36 @@ public final class WriteDispatcher {
     private final CutBudget cutBudget;
     private final Map<Long, Attempt> unansweredAttempts = new LinkedHashMap<>();
 
+    private final Set<WriteRequest> openRequests = new LinkedHashSet<>();
+    private boolean isCheckScheduled;
+
     /** Starts at a random value, so that a reply to an earlier boot matches nothing. */
     private long nextAttemptId;
 
-    public WriteDispatcher(Environment environment, Transport transport, ClusterView view, int relayNodeCount) {
+    public WriteDispatcher(
+            Environment environment, Transport transport, ClusterView view, PeerMonitor peers, RelaySelector relays) {
         this.environment = environment;
         this.loop = environment.loop();
         this.transport = transport;
         this.view = view;
+        this.peers = peers;
+        this.relays = relays;
         cutBudget = new CutBudget(environment.heapBytes());
-        peers = new PeerMonitor(loop, transport);
         locator = new LeaderLocator(environment, transport, view, peers);
-        relays = new RelaySelector(loop, view, peers, relayNodeCount);
         Workers workers = environment.workers();
-        leaderSender = new FrameSender(
-                environment,
-                transport,
-                Pacing.forWriteFrames(workers),
-                this::handleSentAttempt,
-                this::handleUnsentAttempt);
-        relaySender = new FrameSender(
-                environment,
-                transport,
-                Pacing.forRelayedFrames(workers),
-                this::handleSentAttempt,
-                this::handleUnsentAttempt);
+        leaderSender =
+                new FrameSender(environment, transport, Pacing.forWriteFrames(workers), this::handleUnsentAttempt);
+        relaySender =
+                new FrameSender(environment, transport, Pacing.forRelayedFrames(workers), this::handleUnsentAttempt);
         retryCounter = Counter.builder("orthant.write.retries")
                 .description("Parts of write requests that were refused or unanswered and dispatched again")
                 .register(environment.metrics());
         nextAttemptId = environment.random().nextLong() >>> 2;
     }
 
-    public static long[] getFirstIds(List<Route> routes) {
+    /** Returns the first ID of each known range that overlaps {@code interval}, ascending. */
+    public static long[] listFirstIds(ClusterView view, IdInterval interval) {
+        List<Route> routes = view.getRoutes(interval);
         long[] firstIds = new long[routes.size()];
         Arrays.setAll(firstIds, index -> routes.get(index).getInterval().firstId());
         return firstIds;
@@ -133,18 +122,20 @@ public final class WriteDispatcher {
         transport.addDisconnectListener(this::handleDisconnect);
     }
 
-    /** Applies {@code write} to every range in its interval and calls {@code callback} once. */
+    /** Applies {@code write} to every range in its interval. Then it releases {@code permit} and calls {@code callback}. */
     public void submitWrite(
-            Write write, int hopCount, long deadlineNanos, Trace trace, Consumer<WriteResult> callback) {
+            Write write, int hopCount, long deadlineNanos, Permit permit, Trace trace, Consumer<WriteResult> callback) {
         if (!view.isReady()) {
+            permit.release(Completion.OTHER);
             callback.accept(WriteResult.ofRejection(write.interval(), Cause.UNAVAILABLE));
             return;
         }
-        WriteRequest request = new WriteRequest(write, hopCount, loop.getNanoTime(), deadlineNanos, trace, callback);
+        WriteRequest request =
+                new WriteRequest(write, hopCount, loop.getNanoTime(), deadlineNanos, permit, trace, callback);
         WritePart whole = request.addPart(write.interval(), write.operation(), false);
-        scheduleCheck(request);
-        whole.usesCellRelay =
-                hopCount == 0 && whole.getByteCount() <= WriteBudget.BULK_BYTES && relays.isRelayed(write.interval());
+        openRequests.add(request);
+        scheduleCheck();
+        whole.usesCellRelay = hopCount == 0 && whole.getByteCount() <= WriteBudget.BULK_BYTES && relays.hasRelays();
         dispatchPart(whole);
     }
 
@@ -153,29 +144,40 @@ public final class WriteDispatcher {
             return;
         }
         if (loop.getNanoTime() - part.request.deadlineNanos >= 0) {
-            failPart(part, part.cause);
+            expirePart(part);
             return;
         }
-        Route route = Objects.requireNonNull(view.findRoute(part.interval.firstId()));
+        Route route = getRoute(part);
         if (route.getInterval().lastId() < part.interval.lastId()) {
             cutPart(part);
-            return;
+        } else if (!part.usesCellRelay) {
+            dispatchToLeader(part, route);
+        } else if (canRelay(part.request)) {
+            String relayNodeId = relays.selectRelay(route, part);
+            if (relayNodeId != null) {
+                sendPart(part, relayNodeId, true);
+            } else if (relays.tryBypassRelays(route)) {
+                dispatchToLeader(part, route);
+            } else {
+                scheduleDispatch(part);
+            }
         }
-        String relayNodeId = part.usesCellRelay && canRelay(part.request) ? relays.selectRelay(route) : null;
-        if (relayNodeId != null) {
-            sendPart(part, relayNodeId, true);
-            return;
-        }
-        if (route.leaderNodeId() == null || peers.isSuspected(route.leaderNodeId())) {
-            locator.startSearch(route);
-        }
-        LeaderLocator.Search search = locator.findActiveSearch(route);
+    }
+
+    private Route getRoute(WritePart part) {
+        return Objects.requireNonNull(view.findRoute(part.interval.firstId()));
+    }
+
+    private void dispatchToLeader(WritePart part, Route route) {
+        boolean needsSearch =
+                route.leaderNodeId() == null || peers.isSilent(route.leaderNodeId(), part.request.getMaxSilenceNanos());
+        LeaderLocator.Search search = needsSearch ? locator.ensureSearch(route) : locator.findActiveSearch(route);
         if (search == null) {
             sendPart(part, route.getPreferredNodeId(), false);
             return;
         }
+        part.request.hasMetFault = true;
         String followerNodeId = findRelayingFollower(part, search);
-        part.cause = Cause.UNAVAILABLE;
         if (followerNodeId != null) {
             sendPart(part, followerNodeId, true);
         } else if (part.probeRoundCount++ >= MIN_PROBE_ROUNDS && search.hasLostMajority(route)) {
@@ -199,7 +201,7 @@ public final class WriteDispatcher {
     }
 
     private void cutPart(WritePart part) {
-        long[] firstIds = getFirstIds(view.getRoutes(part.interval));
+        long[] firstIds = listFirstIds(view, part.interval);
         firstIds[0] = part.interval.firstId();
         if (part.getByteCount() <= WriteBudget.BULK_BYTES) {
             cutWithinBudget(part, firstIds, Runnable::run);
@@ -218,7 +220,6 @@ public final class WriteDispatcher {
         @Nullable Operation[] operations = part.cutOperation(firstIds);
         loopExecutor.execute(() -> {
             replacePart(part, firstIds, operations, (piece, index) -> {
-                piece.usesCellRelay = part.usesCellRelay;
                 if (index == reservation.pieceCount()) {
                     part.request.deferPart(piece);
                 } else if (batch != null) {
@@ -241,8 +242,10 @@ public final class WriteDispatcher {
             if (operation != null) {
                 WritePart piece =
                         part.request.addPart(part.getPieceInterval(firstIds, index), operation, part.mayApply());
+                piece.usesCellRelay = part.usesCellRelay;
+                piece.failedRelayNodeId = part.failedRelayNodeId;
                 initializer.initializePiece(piece, index);
-                if (!part.request.isDeferred(piece)) {
+                if (piece.isOpen() && !part.request.isDeferred(piece)) {
                     pieces.add(piece);
                 }
             }
@@ -252,19 +255,20 @@ public final class WriteDispatcher {
     }
 
     private void sendPart(WritePart part, String nodeId, boolean isRelayed) {
-        WriteRequest request = part.request;
         long now = loop.getNanoTime();
         Attempt attempt = new Attempt(nextAttemptId++, part, nodeId, isRelayed, now);
         part.attempt = attempt;
         part.unansweredAttemptCount++;
         part.probeRoundCount = 0;
-        part.cause = Cause.TIMEOUT;
+        part.inquiryNanos = now + INQUIRY_PERIOD_NANOS;
+        part.cause = part.failedRelayNodeId == null ? Cause.TIMEOUT : Cause.UNAVAILABLE;
         unansweredAttempts.put(attempt.id(), attempt);
-        request.attemptIds.add(attempt.id());
+        part.request.attemptIds.add(attempt.id());
+        getSender(attempt).sendAttempt(attempt);
+    }
 
-        Relay relay = isRelayed ? new Relay(request.hopCount + 1, request.relayDeadlineNanos - now) : null;
-        (isRelayed ? relaySender : leaderSender)
-                .sendProposal(nodeId, new Proposal(attempt.id(), part.toWrite(), relay));
+    private FrameSender getSender(Attempt attempt) {
+        return attempt.isRelayed() ? relaySender : leaderSender;
     }
 
     /** Marks an attempt as answered, and returns it if its part is still open. */
@@ -277,44 +281,46 @@ public final class WriteDispatcher {
         return attempt;
     }
 
-    private void handleSentAttempt(long attemptId) {
-        Attempt attempt = unansweredAttempts.get(attemptId);
-        if (attempt != null) {
-            attempt.part().flushNanos = loop.getNanoTime();
-        }
-    }
-
-    private void handleUnsentAttempt(long attemptId) {
-        Attempt attempt = takeAttempt(attemptId);
-        if (attempt != null && attempt.equals(attempt.part().attempt)) {
-            peers.suspectNode(attempt.nodeId());
-            retryPart(attempt.part(), Cause.UNAVAILABLE);
+    private void handleUnsentAttempt(Attempt attempt) {
+        if (takeAttempt(attempt.id()) != null && attempt.isCurrent()) {
+            boolean isCongested =
+                    transport.isCongested(attempt.nodeId(), attempt.part().getLane());
+            if (!isCongested) {
+                peers.recordDisconnect(attempt.nodeId());
+            }
+            retryPart(attempt.part(), isCongested ? Cause.BUSY : Cause.TIMEOUT);
         }
     }
 
     private void handleDisconnect(String nodeId) {
-        peers.suspectNode(nodeId);
-        for (Attempt attempt : List.copyOf(unansweredAttempts.values())) {
-            WritePart part = attempt.part();
-            if (attempt.nodeId().equals(nodeId) && attempt.equals(part.attempt) && part.isOpen()) {
-                retryPart(part, Cause.UNAVAILABLE);
+        for (Attempt attempt : unansweredAttempts.values()) {
+            if (attempt.nodeId().equals(nodeId) && attempt.isCurrent()) {
+                retryPart(attempt.part(), Cause.TIMEOUT);
             }
         }
     }
 
     private void handleReply(String nodeId, Reply reply, @Nullable StageTimes remoteTimes) {
-        Attempt attempt = takeAttempt(reply.attemptId());
+        // A lost attempt stays unanswered, since its reply may only have been overtaken.
+        Attempt attempt =
+                reply instanceof LostReply ? unansweredAttempts.get(reply.attemptId()) : takeAttempt(reply.attemptId());
         if (attempt == null) {
             return;
         }
         WritePart part = attempt.part();
-        boolean isCurrent = attempt.equals(part.attempt);
+        boolean isCurrent = attempt.isCurrent();
         if (isCurrent) {
+            part.request.hasMetFault |= part.retryCount > 0;
             part.request.recordReply(attempt, loop.getNanoTime(), remoteTimes);
         }
         switch (reply) {
             case ReplicaReply replicaReply -> handleReplicaReply(part, isCurrent, nodeId, replicaReply);
-            case RelayReply relayReply -> handleRelayResult(part, isCurrent, relayReply.result());
+            case RelayReply relayReply -> handleRelayResult(part, isCurrent, nodeId, relayReply.result());
+            case LostReply _ -> {
+                if (isCurrent) {
+                    retryPart(part, Cause.TIMEOUT);
+                }
+            }
         }
     }
 
@@ -339,13 +345,13 @@ public final class WriteDispatcher {
             locator.learnReports(nodeId, reply.reports());
             List<Route> routes = view.getRoutes(part.interval);
             if (routes.size() == 1) {
-                locator.startSearch(routes.getFirst());
+                var _ = locator.ensureSearch(routes.getFirst());
             }
-            retryPart(part, Cause.UNAVAILABLE);
+            retryPart(part, Cause.TIMEOUT);
         }
     }
 
-    private void handleRelayResult(WritePart part, boolean isCurrent, WriteResult result) {
+    private void handleRelayResult(WritePart part, boolean isCurrent, String nodeId, WriteResult result) {
         if (result.failures().isEmpty()) {
             acknowledgePart(part, result.count(), result.payloads());
         } else if (!isCurrent) {
@@ -354,12 +360,12 @@ public final class WriteDispatcher {
         } else if (result.isOverloaded()) {
             retryPart(part, result.failures().getFirst().cause());
         } else {
-            takeOverFailures(part, result);
+            takeOverFailures(part, nodeId, result);
         }
     }
 
-    /** Continues with the intervals that a relay could not write, since the relay may be the node that is cut off. */
-    private void takeOverFailures(WritePart part, WriteResult result) {
+    /** Continues once with the intervals in which a relay has found no leader, since it may be the node that is cut off. */
+    private void takeOverFailures(WritePart part, String relayNodeId, WriteResult result) {
         part.attempt = null;
         TreeMap<Long, @Nullable Failure> pieces = new TreeMap<>();
         pieces.put(part.interval.firstId(), null);
@@ -380,7 +386,12 @@ public final class WriteDispatcher {
             } else {
                 piece.hasUnknownOutcome |= failure.mayApply();
                 piece.cause = failure.cause();
-                piece.allowsFollowerRelay = part.usesCellRelay;
+                piece.allowsFollowerRelay = false;
+                piece.failedRelayNodeId = relayNodeId;
+                if (failure.cause() != Cause.UNAVAILABLE || (part.usesCellRelay && part.failedRelayNodeId != null)) {
+                    part.request.recordFailure(piece, failure.cause());
+                    part.request.removePart(piece);
+                }
             }
         });
     }
@@ -389,55 +400,79 @@ public final class WriteDispatcher {
         part.attempt = null;
         part.cause = cause;
         retryCounter.increment();
-        int exponent = Math.min(part.retryCount++, MAX_BACKOFF_EXPONENT);
-        long delayNanos = MILLISECONDS.toNanos(1L << exponent);
-        loop.schedule(environment.random().nextLong(delayNanos / 2, delayNanos), () -> dispatchPart(part));
+        scheduleDispatch(part);
     }
 
-    private void scheduleCheck(WriteRequest request) {
-        long periodNanos = request.isWaitingForLeaders() ? WAITING_CHECK_PERIOD_NANOS : CHECK_PERIOD_NANOS;
-        long delayNanos = Math.clamp(request.deadlineNanos - loop.getNanoTime(), 0, periodNanos);
-        request.checkTimer = loop.schedule(delayNanos, () -> {
-            long now = loop.getNanoTime();
+    private void scheduleDispatch(WritePart part) {
+        // Aligned to the period, so that the parts of one failed frame share a frame again.
+        long periodNanos = BACKOFF.getDelayNanos(part.retryCount++) / 2;
+        loop.schedule(2 * periodNanos - Math.floorMod(loop.getNanoTime(), periodNanos), () -> dispatchPart(part));
+    }
+
+    private void scheduleCheck() {
+        if (!isCheckScheduled && !openRequests.isEmpty()) {
+            isCheckScheduled = true;
+            loop.schedule(PeerMonitor.CHECK_PERIOD_NANOS, () -> {
+                isCheckScheduled = false;
+                List.copyOf(openRequests).forEach(this::checkRequest);
+                scheduleCheck();
+            });
+        }
+    }
+
+    private void checkRequest(WriteRequest request) {
+        long now = loop.getNanoTime();
+        if (request.deadlineNanos - now < PeerMonitor.CHECK_PERIOD_NANOS) {
+            loop.schedule(
+                    Math.max(0, request.deadlineNanos - now),
+                    () -> request.copyOpenParts().forEach(this::expirePart));
+            return;
+        }
+        request.reportProgress(now - request.startNanos);
+        if (now - request.startNanos
+                >= Math.clamp(request.getExpectedNanos(), LATE_RELAY_NANOS, PeerMonitor.LONG_SILENCE_NANOS)) {
             for (WritePart part : request.copyOpenParts()) {
-                if (now - request.deadlineNanos >= 0) {
-                    failPart(part, part.cause);
-                } else if (part.attempt != null) {
-                    checkAttempt(part, part.attempt, now - part.attempt.sentNanos());
+                if (part.attempt != null) {
+                    checkAttempt(part, part.attempt, now);
                 }
             }
-            if (request.hasOpenParts()) {
-                scheduleCheck(request);
-            }
-        });
+        }
     }
 
-    private void checkAttempt(WritePart part, Attempt attempt, long ageNanos) {
-        long resendNanos = ((attempt.isRelayed() ? RELAYED_RESEND_NANOS : RESEND_NANOS)
-                        + part.getByteCount() * RESEND_NANOS_PER_BYTE)
-                << Math.min(part.unansweredAttemptCount - 1, MAX_BACKOFF_EXPONENT);
-        if (attempt.isRelayed()) {
-            if (ageNanos > LATE_RELAY_NANOS) {
-                peers.pingLateNode(attempt.nodeId(), ageNanos);
-            }
-            boolean isReplaced = peers.isSuspected(attempt.nodeId())
-                    && !(part.usesCellRelay
-                            && attempt.nodeId()
-                                    .equals(relays.selectRelay(
-                                            view.getRoutes(part.interval).getFirst())));
-            if (isReplaced || ageNanos > resendNanos) {
-                retryPart(part, Cause.TIMEOUT);
-            }
-        } else if (ageNanos > LATE_REPLY_NANOS) {
-            Route route = Objects.requireNonNull(view.findRoute(part.interval.firstId()));
-            LeaderLocator.Search search = locator.verifyLeader(route);
-            boolean isSuperseded = search == null
-                    ? !attempt.nodeId().equals(route.leaderNodeId())
-                    : search.hasLostMajority(route) || findRelayingFollower(part, search) != null;
-            if (isSuperseded || ageNanos > resendNanos) {
-                retryPart(part, Cause.TIMEOUT);
-            }
+    private void checkAttempt(WritePart part, Attempt attempt, long now) {
+        long ageNanos = now - attempt.sentNanos();
+        if (ageNanos < (attempt.isRelayed() ? LATE_RELAY_NANOS : LATE_LEADER_NANOS)) {
+            return;
         }
+        peers.pingNode(attempt.nodeId(), ageNanos);
+        if (isSuperseded(part, attempt)) {
+            retryPart(part, Cause.TIMEOUT);
+        } else if (now - part.inquiryNanos >= 0) {
+            part.inquiryNanos = now + INQUIRY_PERIOD_NANOS;
+            getSender(attempt).sendInquiry(attempt);
+        }
+    }
+
+    private boolean isSuperseded(WritePart part, Attempt attempt) {
+        Route route = getRoute(part);
+        boolean isSilent = peers.isSilent(attempt.nodeId(), part.request.getMaxSilenceNanos());
+        if (attempt.isRelayed()) {
+            return isSilent && !(part.usesCellRelay && attempt.nodeId().equals(relays.selectRelay(route, part)));
+        }
+        if (route.leaderNodeId() != null && !route.leaderNodeId().equals(attempt.nodeId())) {
+            return true;
+        }
+        if (!isSilent) {
+            return false;
+        }
+        LeaderLocator.Search search = locator.ensureSearch(route);
+        return search.hasLostMajority(route) || findRelayingFollower(part, search) != null;
+    }
+
+    private void expirePart(WritePart part) {
+        Route route = getRoute(part);
+        LeaderLocator.Search search = locator.findActiveSearch(route);
+        failPart(part, search != null && search.isLeaderless(route) ? Cause.UNAVAILABLE : part.cause);
     }
 
     private void acknowledgePart(WritePart part, long count, List<byte[]> payloads) {
@@ -460,9 +495,7 @@ public final class WriteDispatcher {
             loop.execute(() -> dispatchPart(resumedPart));
         }
         if (!request.hasOpenParts()) {
-            if (request.checkTimer != null) {
-                request.checkTimer.cancel();
-            }
+            openRequests.remove(request);
             request.attemptIds.forEach(unansweredAttempts::remove);
             request.reportResult();
         }

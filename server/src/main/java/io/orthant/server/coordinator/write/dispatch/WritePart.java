@@ -7,6 +7,7 @@ import io.orthant.server.coordinator.write.protocol.WriteResult;
 import io.orthant.server.replica.range.Operation;
 import io.orthant.server.replica.range.Write;
 import io.orthant.server.replica.tags.TagStep;
+import io.orthant.server.transport.Transport.Lane;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -17,7 +18,11 @@ import org.jspecify.annotations.Nullable;
 final class WritePart {
 
     /** One transmission of a part. */
-    record Attempt(long id, WritePart part, String nodeId, boolean isRelayed, long sentNanos) {}
+    record Attempt(long id, WritePart part, String nodeId, boolean isRelayed, long sentNanos) {
+        boolean isCurrent() {
+            return equals(part.attempt) && part.isOpen();
+        }
+    }
 
     final WriteRequest request;
     final IdInterval interval;
@@ -34,6 +39,13 @@ final class WritePart {
     /** False once a follower has failed to relay this part, which must not loop between the two nodes. */
     boolean allowsFollowerRelay = true;
 
+    /** The cell's relay that has found no leader. A second one tries too, since the first may be cut off. */
+    @Nullable
+    String failedRelayNodeId;
+
+    /** When to ask whether the latest attempt was lost. */
+    long inquiryNanos;
+
     /** When the frame with the latest attempt was sent. */
     long flushNanos;
 
@@ -47,7 +59,7 @@ final class WritePart {
     /** Whether an attempt of this part, or of a part that it was cut from, ended with an unknown outcome. */
     boolean hasUnknownOutcome;
 
-    /** What to report if the deadline passes now. */
+    /** What to report if the deadline passes now, unless the part is waiting for a leader. */
     WriteResult.Cause cause = WriteResult.Cause.TIMEOUT;
 
     WritePart(WriteRequest request, IdInterval interval, Operation operation, boolean hasUnknownOutcome) {
@@ -68,6 +80,10 @@ final class WritePart {
 
     int getByteCount() {
         return byteCount;
+    }
+
+    Lane getLane() {
+        return byteCount > WriteBudget.BULK_BYTES ? Lane.BULK : Lane.REPLICATION;
     }
 
     Write toWrite() {

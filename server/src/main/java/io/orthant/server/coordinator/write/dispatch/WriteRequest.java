@@ -1,12 +1,12 @@
 package io.orthant.server.coordinator.write.dispatch;
 
 import io.orthant.bitmap.IdInterval;
+import io.orthant.server.coordinator.write.protocol.WriteMessages.Completion;
 import io.orthant.server.coordinator.write.protocol.WriteResult;
 import io.orthant.server.coordinator.write.protocol.WriteResult.Cause;
 import io.orthant.server.coordinator.write.protocol.WriteResult.Failure;
 import io.orthant.server.replica.range.Operation;
 import io.orthant.server.replica.range.Write;
-import io.orthant.server.runtime.EventLoop;
 import io.orthant.server.trace.RoundTrip;
 import io.orthant.server.trace.Stage;
 import io.orthant.server.trace.StageTimes;
@@ -29,6 +29,7 @@ final class WriteRequest {
     /** The number of relays that the request has reached; 0 on the node where it entered. */
     final int hopCount;
 
+    final long startNanos;
     final long deadlineNanos;
 
     /** When relays give up: early enough for their precise results to arrive before the deadline. */
@@ -36,16 +37,21 @@ final class WriteRequest {
 
     final Trace trace;
     final List<Long> attemptIds = new ArrayList<>();
-    EventLoop.@Nullable Timer checkTimer;
+
+    /** Whether a part has waited for a leader, or was acknowledged at a later attempt. */
+    boolean hasMetFault;
 
     private final Set<WritePart> openParts = new LinkedHashSet<>();
     private final Deque<WritePart> deferredParts = new ArrayDeque<>(0);
     private final List<Failure> failures = new ArrayList<>();
     private final List<byte[]> payloads = new ArrayList<>();
+    private final Permit permit;
     private final Consumer<WriteResult> callback;
     private WritePart.@Nullable Attempt lastAttempt;
     private @Nullable RoundTrip lastRoundTrip;
     private long count;
+    private long reportedAgeNanos;
+    private int reportedPartCount;
     private boolean hasAcknowledgedPart;
 
     WriteRequest(
@@ -53,13 +59,15 @@ final class WriteRequest {
             int hopCount,
             long startNanos,
             long deadlineNanos,
+            Permit permit,
             Trace trace,
             Consumer<WriteResult> callback) {
         this.trace = trace;
         this.producerId = write.producerId();
         this.sequence = write.sequence();
         this.hopCount = hopCount;
-
+        this.permit = permit;
+        this.startNanos = startNanos;
         this.deadlineNanos = deadlineNanos;
         this.relayDeadlineNanos = deadlineNanos - (deadlineNanos - startNanos) / 10;
         this.callback = callback;
@@ -79,8 +87,28 @@ final class WriteRequest {
         return !openParts.isEmpty();
     }
 
-    boolean isWaitingForLeaders() {
-        return openParts.stream().allMatch(part -> part.probeRoundCount > 0);
+    long getExpectedNanos() {
+        return permit.getGrant().expectedNanos();
+    }
+
+    /** Returns how long a node may leave a ping unanswered before the parts are sent elsewhere. */
+    long getMaxSilenceNanos() {
+        return Math.clamp(getExpectedNanos(), PeerMonitor.SHORT_SILENCE_NANOS, PeerMonitor.LONG_SILENCE_NANOS);
+    }
+
+    /** Reports the open parts once the request is late, and after a change at most as often as its age grows by a quarter. */
+    void reportProgress(long ageNanos) {
+        if (ageNanos < permit.getGrant().lateNanos()
+                || ageNanos < reportedAgeNanos + reportedAgeNanos / 4
+                || openParts.size() == reportedPartCount) {
+            return;
+        }
+        reportedAgeNanos = ageNanos;
+        reportedPartCount = openParts.size();
+        permit.reportLateIntervals(Permit.joinIntervals(openParts.stream()
+                .map(part -> part.interval)
+                .sorted(Comparator.comparingLong(IdInterval::firstId))
+                .toList()));
     }
 
     boolean isOpen(WritePart part) {
@@ -134,6 +162,10 @@ final class WriteRequest {
             trace.addRoundTrip(lastRoundTrip);
         }
         failures.sort(Comparator.comparingLong(failure -> failure.interval().firstId()));
+        permit.release(
+                failures.stream().anyMatch(failure -> failure.cause() == Cause.TIMEOUT)
+                        ? Completion.TIMEOUT
+                        : failures.isEmpty() && !hasMetFault ? Completion.SUCCESS : Completion.OTHER);
         callback.accept(new WriteResult(count, payloads, hasAcknowledgedPart, List.copyOf(failures)));
     }
 }

@@ -10,8 +10,15 @@ import org.jspecify.annotations.Nullable;
 
 /** The messages of the write path. */
 public final class WriteMessages {
-    public static final List<Class<? extends Record>> TYPES =
-            List.of(WriteFrame.class, WriteReplies.class, LeaderProbe.class, LeaderProbeReply.class);
+    public static final List<Class<? extends Record>> TYPES = List.of(
+            WriteFrame.class,
+            WriteReplies.class,
+            LeaderProbe.class,
+            LeaderProbeReply.class,
+            PermitRequest.class,
+            PermitReply.class,
+            PermitProgress.class,
+            PermitRelease.class);
 
     private WriteMessages() {}
 
@@ -19,8 +26,9 @@ public final class WriteMessages {
      * The parts that one coordinator has for one node.
      *
      * @param streamId random for each sender boot, receiver and lane; {@code frameNumber} counts the frames of a stream
+     * @param lateAttemptIds attempts of earlier frames; the receiver sends a {@link LostReply} for each that it is not working on
      */
-    public record WriteFrame(long streamId, long frameNumber, List<Proposal> proposals) {}
+    public record WriteFrame(long streamId, long frameNumber, List<Proposal> proposals, List<Long> lateAttemptIds) {}
 
     /**
      * One attempt to apply a part.
@@ -30,8 +38,11 @@ public final class WriteMessages {
     public record Proposal(
             long attemptId, Write write, @Nullable Relay relay) {}
 
-    /** @param hopCount the number of relays that the part has reached, the receiver included */
-    public record Relay(int hopCount, long timeoutNanos) {}
+    /**
+     * @param hopCount the number of relays that the part has reached, the receiver included
+     * @param expectedNanos see {@link Grant}
+     */
+    public record Relay(int hopCount, long timeoutNanos, long expectedNanos) {}
 
     /** @param times those of the last reply, for which the others have waited */
     public record WriteReplies(
@@ -49,7 +60,39 @@ public final class WriteMessages {
 
     public record RelayReply(long attemptId, WriteResult result) implements Reply {}
 
-    /** Asks for reports of the replicas that overlap {@code intervals}. With no intervals it tests liveness. */
+    /** The attempt or its reply was lost, so it may have applied. */
+    public record LostReply(long attemptId) implements Reply {}
+
+    /** Asks the arbiter to admit an update that affects {@code intervals}. {@code permitId} is random. */
+    public record PermitRequest(long permitId, List<IdInterval> intervals, long cost, long timeoutNanos) {}
+
+    /** @param grant null for a refusal */
+    public record PermitReply(long permitId, @Nullable Grant grant) {}
+
+    /**
+     * The admission of an update.
+     *
+     * @param lateNanos the time after which the update reports the ranges that it still waits for
+     * @param expectedNanos the latency that recent updates suggest; a node is not late before it
+     */
+    public record Grant(long lateNanos, long expectedNanos) {}
+
+    /** Names the ranges that a late update still waits for. */
+    public record PermitProgress(long permitId, List<IdInterval> intervals) {}
+
+    public record PermitRelease(long permitId, Completion completion) {}
+
+    /** What the latency of an update says about the load. */
+    public enum Completion {
+        /** Each part was acknowledged at its first attempt. */
+        SUCCESS,
+        /** A part has waited until the deadline. */
+        TIMEOUT,
+        /** The update has met a fault or a refusal, so its latency says nothing. */
+        OTHER
+    }
+
+    /** Asks for reports of the replicas that overlap {@code intervals}. */
     public record LeaderProbe(List<IdInterval> intervals) {}
 
     public record LeaderProbeReply(List<ReplicaReport> reports) {}

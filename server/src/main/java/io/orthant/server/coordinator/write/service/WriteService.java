@@ -4,12 +4,14 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.orthant.bitmap.IdInterval;
 import io.orthant.bitmap.ids.UpdateBatch;
+import io.orthant.server.coordinator.write.dispatch.Permit;
 import io.orthant.server.coordinator.write.dispatch.WriteDispatcher;
 import io.orthant.server.coordinator.write.locks.PendingTagRecords;
 import io.orthant.server.coordinator.write.locks.TagLockQueue;
 import io.orthant.server.coordinator.write.protocol.WriteBudget;
 import io.orthant.server.coordinator.write.protocol.WriteMessages.LeaderProbe;
 import io.orthant.server.coordinator.write.protocol.WriteMessages.LeaderProbeReply;
+import io.orthant.server.coordinator.write.protocol.WriteMessages.LostReply;
 import io.orthant.server.coordinator.write.protocol.WriteMessages.Proposal;
 import io.orthant.server.coordinator.write.protocol.WriteMessages.Relay;
 import io.orthant.server.coordinator.write.protocol.WriteMessages.RelayReply;
@@ -24,7 +26,6 @@ import io.orthant.server.replica.range.LocalReplicas;
 import io.orthant.server.replica.range.Operation;
 import io.orthant.server.replica.range.Outcome;
 import io.orthant.server.replica.range.RangeDescriptor;
-import io.orthant.server.replica.range.ReplicaStatus;
 import io.orthant.server.replica.range.Write;
 import io.orthant.server.replica.tags.Admission;
 import io.orthant.server.replica.tags.TagStep;
@@ -35,7 +36,12 @@ import io.orthant.server.trace.Trace;
 import io.orthant.server.transport.Transport;
 import io.orthant.server.transport.Transport.Lane;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -56,6 +62,9 @@ public final class WriteService {
     private final TagLockQueue tagLocks;
     private final DuplicateFilter duplicates = new DuplicateFilter();
     private final PendingUpdates pendingUpdates = new PendingUpdates();
+
+    /** Those whose replies are not sent yet. The IDs of each sender start at a random value. */
+    private final Set<Long> openAttemptIds = new HashSet<>();
 
     public WriteService(
             Environment environment,
@@ -84,11 +93,21 @@ public final class WriteService {
         if (!duplicates.admitFrame(frame.streamId(), frame.frameNumber())) {
             return;
         }
+        List<Reply> lostReplies = new ArrayList<>(0);
+        for (long attemptId : frame.lateAttemptIds()) {
+            if (!openAttemptIds.contains(attemptId)) {
+                lostReplies.add(new LostReply(attemptId));
+            }
+        }
+        if (!lostReplies.isEmpty()) {
+            transport.send(senderNodeId, Lane.REPLICATION, new WriteReplies(lostReplies, null));
+        }
         FrameReplies replies = new FrameReplies(senderNodeId, frame.proposals().size());
         for (Proposal proposal : frame.proposals()) {
             if (!isWellFormed(senderNodeId, proposal.write())) {
                 continue;
             }
+            openAttemptIds.add(proposal.attemptId());
             if (proposal.relay() == null) {
                 proposeWrite(proposal.attemptId(), proposal.write(), replies);
             } else {
@@ -179,26 +198,41 @@ public final class WriteService {
                     trace);
             return;
         }
-        dispatcher.submitWrite(write, relay.hopCount(), loop.getNanoTime() + relay.timeoutNanos(), trace, result -> {
+        Permit permit = Permit.createUntracked(relay.expectedNanos());
+        long deadlineNanos = replies.arrivalNanos + relay.timeoutNanos();
+        dispatcher.submitWrite(write, relay.hopCount(), deadlineNanos, permit, trace, result -> {
             budget.release(charge);
             replies.addReply(
                     new RelayReply(attemptId, result), result.failures().isEmpty(), trace);
         });
     }
 
+    /** Looks up each interval, and goes through all replicas only for an interval that no single one matches. */
     private List<ReplicaReport> listReports(List<IdInterval> intervals) {
-        List<ReplicaReport> reports = new ArrayList<>();
-        if (intervals.isEmpty()) {
-            return reports;
-        }
-        for (LocalReplica replica : replicas.getReplicas()) {
-            if (intervals.stream().anyMatch(replica.getDescriptor().interval()::overlaps)) {
-                ReplicaStatus status = replica.getStatus();
-                reports.add(new ReplicaReport(
-                        status.descriptor(), status.term(), status.leaderNodeId(), status.isRecovering()));
+        Map<Long, LocalReplica> matchesByFirstId = new TreeMap<>();
+        NavigableMap<Long, Long> lastIdsByFirstId = new TreeMap<>();
+        for (IdInterval interval : intervals) {
+            LocalReplica replica = replicas.findReplica(RangeDescriptor.toRangeId(interval.firstId()));
+            if (replica != null && replica.getDescriptor().interval().equals(interval)) {
+                matchesByFirstId.put(interval.firstId(), replica);
+            } else {
+                lastIdsByFirstId.merge(interval.firstId(), interval.lastId(), Math::max);
             }
         }
-        return reports;
+        if (!lastIdsByFirstId.isEmpty()) {
+            for (LocalReplica replica : replicas.getReplicas()) {
+                IdInterval bounds = replica.getDescriptor().interval();
+                Map.Entry<Long, Long> probed = lastIdsByFirstId.floorEntry(bounds.lastId());
+                if (probed != null && bounds.overlaps(new IdInterval(probed.getKey(), probed.getValue()))) {
+                    matchesByFirstId.put(bounds.firstId(), replica);
+                }
+            }
+        }
+        return matchesByFirstId.values().stream()
+                .map(LocalReplica::getStatus)
+                .map(status -> new ReplicaReport(
+                        status.descriptor(), status.term(), status.leaderNodeId(), status.isRecovering()))
+                .toList();
     }
 
     /** Collects the replies to one frame, so that they usually return in one message. */
@@ -242,6 +276,7 @@ public final class WriteService {
                     nodeId,
                     Lane.REPLICATION,
                     new WriteReplies(unsentReplies, lastTrace.finishForReply(loop.getNanoTime())));
+            unsentReplies.forEach(reply -> openAttemptIds.remove(reply.attemptId()));
             unsentReplies = new ArrayList<>();
         }
     }

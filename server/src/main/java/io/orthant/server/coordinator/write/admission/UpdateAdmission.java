@@ -1,0 +1,253 @@
+package io.orthant.server.coordinator.write.admission;
+
+import io.orthant.bitmap.IdInterval;
+import io.orthant.bitmap.ids.UpdateBatch;
+import io.orthant.server.coordinator.write.dispatch.PeerMonitor;
+import io.orthant.server.coordinator.write.dispatch.Permit;
+import io.orthant.server.coordinator.write.dispatch.RelaySelector;
+import io.orthant.server.coordinator.write.dispatch.WriteDispatcher;
+import io.orthant.server.coordinator.write.protocol.WriteBudget;
+import io.orthant.server.coordinator.write.protocol.WriteMessages.Completion;
+import io.orthant.server.coordinator.write.protocol.WriteMessages.Grant;
+import io.orthant.server.coordinator.write.protocol.WriteMessages.PermitProgress;
+import io.orthant.server.coordinator.write.protocol.WriteMessages.PermitRelease;
+import io.orthant.server.coordinator.write.protocol.WriteMessages.PermitReply;
+import io.orthant.server.coordinator.write.protocol.WriteMessages.PermitRequest;
+import io.orthant.server.placement.cluster.ClusterView;
+import io.orthant.server.runtime.Environment;
+import io.orthant.server.runtime.EventLoop;
+import io.orthant.server.runtime.Workers;
+import io.orthant.server.transport.Transport;
+import io.orthant.server.transport.Transport.Lane;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Chooses the {@link AdmissionQueue} of an update. Normally that is the entry node's own. But each of 1,000 entry nodes sees one
+ * request in seconds, which tells it nothing about the load. So in a cluster with relays, the updates that reach most of them share
+ * the queue of one node, the <em>arbiter</em>. It holds no state that an outcome depends on: while it is silent, each entry node
+ * uses its own queue. Only the event loop may call it.
+ */
+public final class UpdateAdmission {
+    /** So few requests that even cold nodes queue them only briefly. */
+    private static final int MIN_SHARED_WINDOW_COUNT = 4;
+
+    /** The sum of the minimum windows of all entry nodes, of which each has 2 to 8. */
+    private static final int MIN_TOTAL_WINDOW_COUNT = 24;
+
+    /** Half of the {@link WriteBudget}. */
+    private static final int BLOCKED_HEAP_DIVISOR = 16;
+
+    /** The arbiter is otherwise idle, and an entry node that gives up on it admits without knowing the load. */
+    private static final long ARBITER_SILENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+
+    private final Environment environment;
+    private final EventLoop loop;
+    private final Transport transport;
+    private final ClusterView view;
+    private final PeerMonitor peers;
+    private final RelaySelector relays;
+    private final AdmissionQueue localQueue;
+    private final AdmissionQueue sharedQueue;
+
+    /** As an entry node. */
+    private final Map<Long, RemotePermit> unansweredPermits = new HashMap<>();
+
+    /** As the arbiter, oldest first. */
+    private final LinkedHashMap<Long, AdmissionQueue.Ticket> sharedTickets = new LinkedHashMap<>();
+
+    public UpdateAdmission(
+            Environment environment, Transport transport, ClusterView view, PeerMonitor peers, RelaySelector relays) {
+        this.environment = environment;
+        this.transport = transport;
+        this.view = view;
+        this.peers = peers;
+        this.relays = relays;
+        loop = environment.loop();
+        localQueue = new AdmissionQueue(
+                loop,
+                () -> Math.clamp(
+                        MIN_TOTAL_WINDOW_COUNT / Math.max(1, view.getNodes().size()), 2, 8),
+                environment.heapBytes() / BLOCKED_HEAP_DIVISOR);
+        sharedQueue = new AdmissionQueue(loop, () -> MIN_SHARED_WINDOW_COUNT, Long.MAX_VALUE);
+    }
+
+    public void start() {
+        transport.register(PermitRequest.class, this::handleRequest);
+        transport.register(PermitProgress.class, (_, progress) -> {
+            Permit ticket = sharedTickets.get(progress.permitId());
+            if (ticket != null) {
+                ticket.reportLateIntervals(progress.intervals());
+            }
+        });
+        transport.register(PermitRelease.class, (_, release) -> {
+            Permit ticket = sharedTickets.remove(release.permitId());
+            if (ticket != null) {
+                ticket.release(release.completion());
+            }
+        });
+        transport.register(PermitReply.class, (nodeId, reply) -> {
+            peers.recordMessage(nodeId);
+            RemotePermit permit = unansweredPermits.remove(reply.permitId());
+            if (permit != null) {
+                permit.grant = reply.grant() == null ? permit.grant : reply.grant();
+                permit.request.callback.accept(reply.grant() == null ? null : permit);
+            }
+        });
+    }
+
+    /** Returns whether a further update would most likely be refused. Any thread may call it. */
+    public boolean isFull() {
+        return localQueue.isFull();
+    }
+
+    /** Calls {@code callback} once, with null for a refusal. The holder of a permit releases it. */
+    public void acquirePermit(UpdateBatch batch, long cost, long deadlineNanos, Consumer<@Nullable Permit> callback) {
+        Request request = new Request(batch, cost, deadlineNanos, callback);
+        if (batch.getBytes().length > WriteBudget.BULK_BYTES) {
+            long[] firstIds = WriteDispatcher.listFirstIds(view, IdInterval.ALL);
+            environment.workers().execute(Workers.Priority.WRITE, () -> {
+                request.measureFootprint(firstIds);
+                loop.execute(request::submitLocally);
+            });
+            return;
+        }
+        String arbiterNodeId = relays.findArbiter();
+        // The arbiter then gets no more requests than a relay. Narrower ones are cheap, so an overload shows at each
+        // entry node.
+        if (arbiterNodeId == null || request.getFootprint().rangeCount() < relays.getCellCount()) {
+            request.submitLocally();
+        } else if (peers.isSilent(arbiterNodeId, ARBITER_SILENCE_NANOS)) {
+            peers.pingNode(arbiterNodeId, 0);
+            request.submitLocally();
+        } else {
+            new RemotePermit(arbiterNodeId, request).sendRequest();
+        }
+    }
+
+    private void handleRequest(String nodeId, PermitRequest request) {
+        while (!sharedTickets.isEmpty() && sharedTickets.firstEntry().getValue().hasEnded()) {
+            sharedTickets.pollFirstEntry();
+        }
+        if (!sharedTickets.containsKey(request.permitId())) {
+            sharedTickets.put(
+                    request.permitId(),
+                    sharedQueue.submitRequest(
+                            request::intervals,
+                            request.cost(),
+                            request.timeoutNanos(),
+                            permit -> transport.send(
+                                    nodeId,
+                                    Lane.INTERACTIVE,
+                                    new PermitReply(request.permitId(), permit == null ? null : permit.getGrant()))));
+        }
+    }
+
+    /** The ranges that a batch affects. Adjacent ones share an interval. */
+    private record Footprint(List<IdInterval> intervals, int rangeCount) {}
+
+    private final class Request {
+        private final UpdateBatch batch;
+        private final long cost;
+        private final long deadlineNanos;
+        private final Consumer<@Nullable Permit> callback;
+        private @Nullable Footprint footprint;
+
+        Request(UpdateBatch batch, long cost, long deadlineNanos, Consumer<@Nullable Permit> callback) {
+            this.batch = batch;
+            this.cost = cost;
+            this.deadlineNanos = deadlineNanos;
+            this.callback = callback;
+        }
+
+        void submitLocally() {
+            var _ = localQueue.submitRequest(
+                    () -> getFootprint().intervals(), cost, deadlineNanos - loop.getNanoTime(), callback);
+        }
+
+        Footprint getFootprint() {
+            return footprint != null ? footprint : measureFootprint(WriteDispatcher.listFirstIds(view, IdInterval.ALL));
+        }
+
+        Footprint measureFootprint(long[] firstIds) {
+            long[] byteCounts = batch.measureParts(firstIds);
+            List<IdInterval> intervals = new ArrayList<>();
+            for (int index = 0; index < firstIds.length; index++) {
+                if (byteCounts[index] > 0) {
+                    intervals.add(IdInterval.ofHalfOpen(
+                            firstIds[index], index + 1 < firstIds.length ? firstIds[index + 1] : null));
+                }
+            }
+            footprint = new Footprint(Permit.joinIntervals(intervals), intervals.size());
+            return footprint;
+        }
+    }
+
+    private final class RemotePermit implements Permit {
+        private final long permitId = environment.random().nextLong();
+        private final long sentNanos = loop.getNanoTime();
+        private final String nodeId;
+        private final Request request;
+        private Grant grant = new Grant(0, 0);
+
+        RemotePermit(String nodeId, Request request) {
+            this.nodeId = nodeId;
+            this.request = request;
+        }
+
+        @Override
+        public Grant getGrant() {
+            return grant;
+        }
+
+        @Override
+        public void reportLateIntervals(List<IdInterval> intervals) {
+            sendMessage(new PermitProgress(permitId, intervals));
+        }
+
+        @Override
+        public void release(Completion completion) {
+            sendMessage(new PermitRelease(permitId, completion));
+        }
+
+        void sendRequest() {
+            unansweredPermits.put(permitId, this);
+            sendMessage(new PermitRequest(
+                    permitId, request.getFootprint().intervals(), request.cost, request.deadlineNanos - sentNanos));
+            loop.schedule(2 * PeerMonitor.CHECK_PERIOD_NANOS, this::checkArbiter);
+        }
+
+        private void sendMessage(Record message) {
+            if (!transport.send(nodeId, Lane.INTERACTIVE, message, request.deadlineNanos)) {
+                peers.recordDisconnect(nodeId);
+            }
+        }
+
+        private void checkArbiter() {
+            if (!unansweredPermits.containsKey(permitId)) {
+                return;
+            }
+            long ageNanos = loop.getNanoTime() - sentNanos;
+            boolean isSilent = peers.isSilent(nodeId, ARBITER_SILENCE_NANOS);
+            if (isSilent || ageNanos > AdmissionQueue.getMaxWaitNanos(request.deadlineNanos - sentNanos)) {
+                unansweredPermits.remove(permitId);
+                release(Completion.OTHER);
+                if (isSilent) {
+                    request.submitLocally();
+                } else {
+                    request.callback.accept(null);
+                }
+            } else {
+                // As rarely as for an old request, since all entry nodes wait for the arbiter during an election.
+                peers.pingNode(nodeId, Long.MAX_VALUE);
+                loop.schedule(PeerMonitor.CHECK_PERIOD_NANOS, this::checkArbiter);
+            }
+        }
+    }
+}

@@ -1,0 +1,44 @@
+package io.orthant.server.coordinator.write.dispatch;
+
+import io.orthant.bitmap.IdInterval;
+import io.orthant.server.coordinator.write.protocol.WriteMessages.Completion;
+import io.orthant.server.coordinator.write.protocol.WriteMessages.Grant;
+import java.util.ArrayList;
+import java.util.List;
+
+/** What an admitted request knows of the load, and how it reports its progress. Only the event loop may call it. */
+public interface Permit {
+    Grant getGrant();
+
+    /** Says that the request is late and waits for {@code intervals}, which are ascending. It replaces an earlier report. */
+    void reportLateIntervals(List<IdInterval> intervals);
+
+    void release(Completion completion);
+
+    /** Replaces each run of adjacent intervals by one. {@code intervals} are ascending. */
+    static List<IdInterval> joinIntervals(List<IdInterval> intervals) {
+        List<IdInterval> joined = new ArrayList<>();
+        for (IdInterval interval : intervals) {
+            boolean isAdjacent = !joined.isEmpty() && joined.getLast().lastId() + 1 == interval.firstId();
+            joined.add(isAdjacent ? new IdInterval(joined.removeLast().firstId(), interval.lastId()) : interval);
+        }
+        return joined;
+    }
+
+    /** Returns the permit of a request that needs no admission, or that another node has admitted. */
+    static Permit createUntracked(long expectedNanos) {
+        Grant grant = new Grant(Long.MAX_VALUE, expectedNanos);
+        return new Permit() {
+            @Override
+            public Grant getGrant() {
+                return grant;
+            }
+
+            @Override
+            public void reportLateIntervals(List<IdInterval> intervals) {}
+
+            @Override
+            public void release(Completion completion) {}
+        };
+    }
+}

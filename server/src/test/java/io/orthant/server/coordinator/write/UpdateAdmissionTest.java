@@ -1,0 +1,213 @@
+package io.orthant.server.coordinator.write;
+
+import static io.orthant.server.coordinator.write.FakeCluster.RANGE_SIZE;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.orthant.bitmap.ids.IdSet;
+import io.orthant.bitmap.ids.UpdateBatch;
+import io.orthant.client.ErrorCode;
+import io.orthant.client.OrthantException;
+import io.orthant.server.coordinator.write.FakeCluster.FakeRange;
+import io.orthant.server.coordinator.write.protocol.WriteMessages;
+import io.orthant.server.coordinator.write.protocol.WriteOptions;
+import io.orthant.server.simulated.Simulation;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Open-loop updates through random entry nodes. With relays, they use the arbiter's queue. */
+class UpdateAdmissionTest {
+    private static final WriteOptions OPTIONS = WriteOptions.withTimeout(Duration.ofSeconds(5));
+    private static final int RANGE_COUNT = 12;
+    private static final long[] ALL_RANGES = LongStream.range(0, RANGE_COUNT).toArray();
+    private static final int CAPACITY = 100;
+
+    /** The outcomes of the requests that were sent in one phase. */
+    private static final class Outcomes {
+        final List<Long> successMillis = new ArrayList<>();
+        final List<Long> refusalMillis = new ArrayList<>();
+        final List<OrthantException> otherFailures = new ArrayList<>();
+
+        void assertAllSucceeded(int requestCount, long maxMillis) {
+            assertThat(successMillis.size()).isEqualTo(requestCount);
+            assertThat(Collections.max(successMillis)).isLessThanOrEqualTo(maxMillis);
+        }
+    }
+
+    private FakeCluster cluster;
+    private Simulation simulation;
+    private List<WriteCoordinator> entries;
+
+    @ParameterizedTest
+    @CsvSource({"false, 2", "false, 5", "true, 2", "true, 5"})
+    void overloadKeepsGoodputRefusesAtOnceAndEndsWithTheLoad(boolean usesRelays, int factor) {
+        startCluster(usesRelays);
+        cluster.getRange(0).serviceNanos = MILLISECONDS.toNanos(1000 / CAPACITY);
+
+        Outcomes onset = scheduleLoad(0, 10, factor * CAPACITY, ALL_RANGES);
+        Outcomes overload = scheduleLoad(10, 10, factor * CAPACITY, ALL_RANGES);
+        Outcomes recovery = scheduleLoad(22, 2, CAPACITY / 2, ALL_RANGES);
+        simulation.runFor(Duration.ofSeconds(25));
+
+        assertThat(onset.otherFailures).isEmpty();
+        assertThat(overload.otherFailures).isEmpty();
+        assertThat(overload.successMillis.size()).isGreaterThan(9 * CAPACITY);
+        assertThat(overload.successMillis.stream().sorted().toList().get(5 * CAPACITY))
+                .as("median")
+                .isLessThan(1500);
+        assertThat(overload.refusalMillis)
+                .filteredOn(millis -> millis < 20)
+                .hasSizeGreaterThan(overload.refusalMillis.size() * 9 / 10);
+        recovery.assertAllSucceeded(CAPACITY, 100);
+        assertThat(cluster.getRange(0).proposalCount)
+                .isEqualTo(onset.successMillis.size() + overload.successMillis.size() + CAPACITY);
+    }
+
+    /** A stalled range, one with a high latency, and one with a low throughput. */
+    @ParameterizedTest
+    @CsvSource({"false, 60000, 0", "false, 1500, 0", "false, 2, 10", "true, 60000, 0", "true, 1500, 0", "true, 2, 10"})
+    void floodOfASlowRangeFailsNoOtherUpdate(boolean usesRelays, long commitMillis, long serviceMillis) {
+        startCluster(usesRelays);
+        FakeRange slowRange = cluster.getRange(0);
+        slowRange.commitNanos = MILLISECONDS.toNanos(commitMillis);
+        slowRange.serviceNanos = MILLISECONDS.toNanos(serviceMillis);
+
+        var _ = scheduleLoad(0, 12, 500, 0, 1, 2, 3);
+        Outcomes others = scheduleLoad(0, 12, 20, 4, 5, 6, 9);
+        simulation.runFor(Duration.ofSeconds(18));
+
+        others.assertAllSucceeded(12 * 20, 100);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void electionRefusesNothing(boolean usesRelays) {
+        startCluster(usesRelays);
+        entries.remove(cluster.coordinators.get("n0"));
+        simulation.schedule(
+                MILLISECONDS.toNanos(1000), cluster.machines.get("n0").findProcess()::pause);
+        simulation.schedule(
+                MILLISECONDS.toNanos(2400), () -> cluster.getRange(0).electLeader("n1"));
+
+        Outcomes outcomes = scheduleLoad(0, 5, 300, 0, 1, 2, 3);
+        simulation.runFor(Duration.ofSeconds(8));
+
+        outcomes.assertAllSucceeded(5 * 300, 1700);
+    }
+
+    /** The latency does not depend on the load, so refusing requests would not lower it. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void slowDisksRefuseNothing(boolean usesRelays) {
+        startCluster(usesRelays);
+        cluster.ranges.values().forEach(range -> range.commitNanos = MILLISECONDS.toNanos(500));
+
+        var _ = scheduleLoad(0, 10, 200, ALL_RANGES);
+        Outcomes outcomes = scheduleLoad(10, 5, 200, ALL_RANGES);
+        simulation.runFor(Duration.ofSeconds(20));
+
+        outcomes.assertAllSucceeded(5 * 200, 700);
+    }
+
+    @Test
+    void updatesPassAPausedArbiter() {
+        startCluster(true);
+        Set<String> arbiterNodeIds = new HashSet<>();
+        simulation.getNetwork().setObserver((_, receiverNodeId, _, message, _) -> {
+            if (message instanceof WriteMessages.PermitRequest) {
+                arbiterNodeIds.add(receiverNodeId);
+            }
+        });
+        var _ = scheduleLoad(0, 1, 50, ALL_RANGES);
+        simulation.runFor(Duration.ofSeconds(2));
+        assertThat(arbiterNodeIds).hasSize(1);
+        String arbiterNodeId = arbiterNodeIds.iterator().next();
+        cluster.machines.get(arbiterNodeId).findProcess().pause();
+        entries.remove(cluster.coordinators.get(arbiterNodeId));
+
+        Outcomes outcomes = scheduleLoad(0, 3, 50, ALL_RANGES);
+        simulation.runFor(Duration.ofSeconds(5));
+
+        outcomes.assertAllSucceeded(3 * 50, 400);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void latePartIsNeitherSentAgainNorCalledLeaderless(boolean usesRelays) {
+        startCluster(usesRelays);
+        cluster.getRange(0).commitNanos = MILLISECONDS.toNanos(60_000);
+        List<Record> messages = new ArrayList<>();
+        simulation.getNetwork().setObserver((_, _, _, message, _) -> messages.add(message));
+
+        Outcomes outcomes = scheduleLoad(0, 1, 1, ALL_RANGES);
+        simulation.runFor(Duration.ofSeconds(6));
+
+        assertThat(outcomes.otherFailures).extracting(OrthantException::getCode).containsExactly(ErrorCode.TIMEOUT);
+        assertThat(cluster.ranges.values()).allMatch(range -> range.proposalCount == 1);
+        assertThat(messages).noneMatch(WriteMessages.LeaderProbe.class::isInstance);
+    }
+
+    @Test
+    void isolatedEntryNodeContactsABoundedNumberOfNodes() {
+        cluster = new FakeCluster(1, 200, 200, 1);
+        simulation = cluster.simulation;
+        entries = List.of(cluster.coordinators.get("n0"));
+        simulation.getNetwork().isolateNode("n0");
+        Set<String> peerNodeIds = new HashSet<>();
+        simulation.getNetwork().setObserver((_, receiverNodeId, _, _, _) -> peerNodeIds.add(receiverNodeId));
+
+        Outcomes outcomes = scheduleLoad(0, 1, 1, LongStream.range(0, 200).toArray());
+        simulation.runFor(Duration.ofSeconds(6));
+
+        assertThat(outcomes.otherFailures).hasSize(1);
+        assertThat(peerNodeIds).hasSizeLessThan(100);
+    }
+
+    private void startCluster(boolean usesRelays) {
+        cluster = usesRelays ? new FakeCluster(1, 40, RANGE_COUNT, 32) : new FakeCluster(1, 4, RANGE_COUNT, 32);
+        simulation = cluster.simulation;
+        entries = new ArrayList<>(cluster.machines.keySet().stream()
+                .map(cluster.coordinators::get)
+                .toList());
+    }
+
+    private Outcomes scheduleLoad(int startSecond, int seconds, int requestsPerSecond, long... rangeIndexes) {
+        Outcomes outcomes = new Outcomes();
+        IdSet userIds = IdSet.of(
+                LongStream.of(rangeIndexes).map(index -> index * RANGE_SIZE).toArray());
+        UpdateBatch batch = new UpdateBatch.Builder()
+                .append(UpdateBatch.Kind.ADD, "a", userIds)
+                .build();
+        for (int index = 0; index < seconds * requestsPerSecond; index++) {
+            long delayNanos = startSecond * 1_000_000_000L + index * 1_000_000_000L / requestsPerSecond;
+            simulation.schedule(delayNanos, () -> sendUpdate(batch, outcomes));
+        }
+        return outcomes;
+    }
+
+    private void sendUpdate(UpdateBatch batch, Outcomes outcomes) {
+        long sentNanos = simulation.getNanoTime();
+        CompletableFuture<Long> update =
+                entries.get(simulation.getRandom().nextInt(entries.size())).update(batch, OPTIONS);
+        var _ = update.whenComplete((_, failure) -> {
+            long millis = (simulation.getNanoTime() - sentNanos) / 1_000_000;
+            if (failure == null) {
+                outcomes.successMillis.add(millis);
+            } else if (OrthantException.from(failure).getCode() == ErrorCode.OVERLOADED) {
+                outcomes.refusalMillis.add(millis);
+            } else {
+                outcomes.otherFailures.add(OrthantException.from(failure));
+            }
+        });
+    }
+}
