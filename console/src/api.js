@@ -4,6 +4,7 @@ import { isWellFormedProblem, isWellFormedResponse } from "./responses.js";
 
 /** @typedef {{ tag: string, count: number }} TagCount */
 /** @typedef {{ tags: TagCount[], next_tag: string | null }} TagPage */
+/** @typedef {{ name: string, expression: string, description: string, owner: string, updated_at: string }} Definition */
 /** @typedef {{ status?: number, code?: string, detail?: string, position?: number }} Problem */
 
 const TOKEN_KEY = "orthant-token";
@@ -115,7 +116,7 @@ async function requestJson(target, body, signal) {
   try {
     const response = await sendRequest(target, body, signal ? AbortSignal.any([signal, timeout]) : timeout);
     const result = await response.json();
-    if (!isWellFormedResponse(target, result)) {
+    if (!isWellFormedResponse(body === null ? "GET" : "POST", target, result)) {
       throw createForeignResponseError(response);
     }
     return result;
@@ -150,4 +151,13 @@ export function postJson(path, body, signal) {
  */
 export function listTags(selection, limit, signal) {
   return getJson("tags", { ...selection, limit: String(limit) }, signal);
+}
+
+/**
+ * @param {string} prefix
+ * @param {AbortSignal} [signal]
+ * @returns {Promise<Definition[]>}
+ */
+export async function listDefinitions(prefix, signal) {
+  return (await getJson("definitions", { prefix }, signal)).definitions;
 }

@@ -8,8 +8,10 @@ import { Editor } from "./editor.js";
 import { computeShare, formatCount, formatShare } from "./format.js";
 import { LatestTask } from "./latest-task.js";
 import { readLinkState, updateLinkState } from "./link-state.js";
+import { describeDates } from "./missing-days.js";
 import { loadOverlap } from "./overlap.js";
 import { Panel } from "./panel.js";
+import { hasRole } from "./session.js";
 import { splitTokens } from "./syntax.js";
 import { TagBrowser } from "./tag-browser.js";
 
@@ -23,7 +25,7 @@ const CHART_DELAY_MILLIS = 300;
 const REFRESH_MILLIS = 3000;
 
 const HINT =
-  "Combine tags with AND, OR, NOT, XOR, ANY(prefix*), ANY(first TO last), AT_LEAST(k, …) and SAMPLE(0, 10, salt). Ctrl+Space lists tags.";
+  "Combine tags with AND, OR, NOT, XOR, ANY(prefix*), ANY(first TO last), AT_LEAST(k, …), SUM(…) > 0 and SAMPLE(0, 10, salt). @NAME is a definition, and {today-7} a date. Ctrl+Space lists tags.";
 
 export class AudienceView {
   #editor = new Editor((isFinal) => this.#handleEdit(isFinal ? 0 : COUNT_DELAY_MILLIS));
@@ -44,7 +46,11 @@ export class AudienceView {
   #lastCounts = { count: 0, total: 0 };
   #isInOutage = false;
 
-  constructor() {
+  /** @param {import("./definition-dialogs.js").DefinitionDialogs} definitionDialogs */
+  constructor(definitionDialogs) {
+    getElement("define", HTMLButtonElement).addEventListener("click", () =>
+      definitionDialogs.openEditor({ name: "", description: "", expression: this.#getExpression() }),
+    );
     connectSaveButton(
       () => this.#getExpression(),
       () => this.#handleSave(),
@@ -107,14 +113,16 @@ export class AudienceView {
     const expression = this.#getExpression();
     const updateCount = async (/** @type {AbortSignal} */ signal) => {
       const start = performance.now();
-      const [{ count }, { count: total }] = await Promise.all([
+      const [response, { count: total }] = await Promise.all([
         postJson("count", { expression }, signal),
         postJson("count", { expression: "ALL" }, signal),
       ]);
+      const { count } = response;
       const share = Math.min(1, computeShare(count, total));
       const duration = `${formatCount(performance.now() - start)} ms`;
       this.#showCount(formatCount(count), share, `${formatShare(share)} of ${formatCount(total)} users · ${duration}`);
-      this.#showMessage(HINT, null, false);
+      this.#showMessage(HINT, null, "");
+      showDates(response);
       if (this.#countedExpression === null) {
         this.#setCountedExpression(expression);
         this.#loadCharts(delayMillis && CHART_DELAY_MILLIS);
@@ -148,7 +156,7 @@ export class AudienceView {
       this.#overlap.clearContent();
     }
     this.#setCountOutdated(true);
-    this.#showMessage("The node has not answered yet. The figures on this page may be out of date.", null, true);
+    this.#showMessage("The node has not answered yet. The figures on this page may be out of date.", null, "warning");
     this.#invalidateCharts();
   }
 
@@ -159,14 +167,19 @@ export class AudienceView {
   #showFailure(expression, error) {
     this.#setCountedExpression(null);
     this.#showCount("–", 0, "");
-    this.#showMessage(describeError(error), findErrorIndex(expression, error), true);
+    if (error instanceof ApiError && error.isRefusal) {
+      this.#showMessage(describeError(error), findErrorIndex(expression, error), "error");
+    } else {
+      this.#showMessage(`${describeOutage(error)} The page keeps trying.`, null, "warning");
+    }
     this.#breakdown.suspend();
     this.#overlap.suspend();
     if (!isExpressionError(error) && !this.#isInOutage) {
       this.#isInOutage = true;
       this.#refreshTags();
     }
-    if (!(error instanceof ApiError && error.code === "invalid_expression")) {
+    // Somebody may create or repair a definition.
+    if (!(error instanceof ApiError && error.code === "invalid_expression") || expression.includes("@")) {
       this.#scheduleCount(REFRESH_MILLIS);
     }
   }
@@ -179,6 +192,9 @@ export class AudienceView {
   #showCount(text, share, detail) {
     setText(getElement("count-title", HTMLElement), "Exact count");
     setText(this.#count, text);
+    if (detail === "") {
+      showDates({});
+    }
     this.#setCountOutdated(false);
     setVariables(getElement("count-share", HTMLElement), { share });
     getElement("count-detail", HTMLElement).textContent = detail;
@@ -187,12 +203,12 @@ export class AudienceView {
   /**
    * @param {string} text
    * @param {number | null} errorIndex
-   * @param {boolean} isError
+   * @param {"" | "warning" | "error"} severity
    */
-  #showMessage(text, errorIndex, isError) {
+  #showMessage(text, errorIndex, severity) {
     const message = getElement("expression-message", HTMLElement);
     setText(message, text);
-    message.classList.toggle("error", isError);
+    message.className = `message ${severity}`;
     this.#editor.markError(errorIndex);
   }
 
@@ -201,10 +217,11 @@ export class AudienceView {
     this.#countedExpression = expression;
     for (const [id, role] of [
       ["save", "write"],
+      ["define", "write"],
       ["export", "export"],
     ]) {
       const button = getElement(id, HTMLButtonElement);
-      const isAllowed = this.#roles.includes(role) || this.#roles.includes("admin");
+      const isAllowed = hasRole(this.#roles, role);
       button.disabled = expression === null || !isAllowed;
       button.title = isAllowed ? "" : `Needs the ${role} role`;
     }
@@ -306,6 +323,20 @@ function setText(element, text) {
   }
 }
 
+/** @param {{ today?: string, missing_days?: string[] }} response */
+function showDates(response) {
+  const message = getElement("date-message", HTMLElement);
+  setText(message, describeDates(response));
+  message.classList.toggle("warning", response.missing_days !== undefined);
+}
+
+/** @param {unknown} error */
+function describeOutage(error) {
+  return error instanceof ApiError && error.code === "range_unavailable"
+    ? "A part of the data is unavailable, so there is no exact count. The Cluster view has the details."
+    : describeError(error).replace(/\.?$/, ".");
+}
+
 /**
  * Returns the UTF-16 index in `expression` that `error` points at.
  * @param {string} expression
@@ -319,5 +350,6 @@ function findErrorIndex(expression, error) {
     return [...expression].slice(0, error.position - 1).join("").length;
   }
   const unknownName = error.code === "unknown_tag" ? /"(.*?)"/.exec(error.message)?.[1] : undefined;
-  return splitTokens(expression).find(({ name }) => name === unknownName)?.start ?? null;
+  const unknownKind = error.message.startsWith("no tag matches the pattern") ? "pattern" : "tag";
+  return splitTokens(expression).find(({ kind, name }) => kind === unknownKind && name === unknownName)?.start ?? null;
 }

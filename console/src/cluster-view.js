@@ -1,7 +1,7 @@
 // The operator's view: nodes, ranges and moves, refreshed while it is visible.
 
 import { getJson } from "./api.js";
-import { createElement, createTable, describeError, getElement } from "./dom.js";
+import { createElement, createTable, describeError, getElement, updateChildren } from "./dom.js";
 import { formatCount } from "./format.js";
 import { hasStringIds } from "./id-type.js";
 import { LatestTask } from "./latest-task.js";
@@ -60,15 +60,21 @@ export class ClusterView {
   #render(ranges, nodes) {
     nodes.sort((left, right) => left.node_id.localeCompare(right.node_id, "en", { numeric: true }));
     const nodeIds = nodes.map((node) => node.node_id);
+    const downNodeIds = nodes.filter(isDown).map((node) => node.node_id);
     this.#message.textContent = describeOutage(ranges);
     this.#message.classList.remove("outdated");
-    getElement("cluster-totals", HTMLElement).replaceChildren(...createTotals(ranges, nodes));
+    updateChildren(getElement("cluster-totals", HTMLElement), createTotals(ranges, nodes));
     getElement("range-map", HTMLElement).replaceChildren(
-      createRangeMap(ranges, nodeIds, /** @type {Metric} */ (this.#metric.value)),
+      createRangeMap(ranges, nodeIds, downNodeIds, /** @type {Metric} */ (this.#metric.value)),
     );
-    getElement("node-table", HTMLElement).replaceChildren(createNodeTable(ranges, nodes));
-    getElement("range-table", HTMLElement).replaceChildren(createRangeTable(ranges));
+    updateChildren(getElement("node-table", HTMLElement), [createNodeTable(ranges, nodes)]);
+    updateChildren(getElement("range-table", HTMLElement), [createRangeTable(ranges, downNodeIds)]);
   }
+}
+
+/** @param {NodeStatus} node */
+function isDown({ state }) {
+  return state === "down" || state === "dead";
 }
 
 /** @param {RangeStatus[]} ranges */
@@ -84,7 +90,7 @@ function describeOutage(ranges) {
  * @param {NodeStatus[]} nodes
  */
 function createTotals(ranges, nodes) {
-  const runningCount = nodes.filter(({ state }) => state !== "down" && state !== "dead").length;
+  const runningCount = nodes.filter((node) => !isDown(node)).length;
   const healthyCount = ranges.filter((range) => range.in_sync_replicas.length === range.replicas.length).length;
   /** @type {[string, string, boolean?][]} */
   const totals = [
@@ -125,12 +131,15 @@ function createNodeTable(ranges, nodes) {
   return createTable("data-table", ["Node", "State", "URL", "Version", "Replicas", "Leaders", "Stored"], rows);
 }
 
-/** @param {RangeStatus[]} ranges */
-function createRangeTable(ranges) {
+/**
+ * @param {RangeStatus[]} ranges
+ * @param {string[]} downNodeIds
+ */
+function createRangeTable(ranges, downNodeIds) {
   const rows = ranges.map((range) => {
     const replicas = [...range.replicas, ...range.learners].map((nodeId) => {
-      const state = getReplicaState(range, nodeId);
-      const label = state === "follower" ? nodeId : `${nodeId} ${state}`;
+      const state = getReplicaState(range, nodeId, downNodeIds);
+      const label = state === "follower" ? nodeId : `${nodeId} ${state === "unavailable" ? "without leader" : state}`;
       return createElement("span", { className: `replica-name ${state}` }, label);
     });
     return [

@@ -38,6 +38,29 @@ export function setVariables(element, variables) {
   return element;
 }
 
+/**
+ * Gives `parent` the content of `children`, and keeps the nodes that are unchanged, so that a selection in them survives.
+ * It compares no event handlers.
+ * @param {Element} parent
+ * @param {Node[]} children
+ */
+export function updateChildren(parent, children) {
+  const oldChildren = [...parent.childNodes];
+  for (const [index, child] of children.entries()) {
+    const old = oldChildren[index];
+    if (old === undefined) {
+      parent.append(child);
+    } else if (!old.cloneNode().isEqualNode(child.cloneNode())) {
+      old.replaceWith(child);
+    } else if (old instanceof Element) {
+      updateChildren(old, [...child.childNodes]);
+    }
+  }
+  for (const old of oldChildren.slice(children.length)) {
+    old.remove();
+  }
+}
+
 /** @param {string} text */
 export function createPlaceholder(text) {
   return createElement("p", { className: "placeholder" }, text);

@@ -13,11 +13,17 @@ export class Editor {
   #highlight = getElement("expression-highlight", HTMLElement);
   #completions = new CompletionList(this.#input, ({ text, start, end }) => this.#replaceText(text, start, end));
   #handleChange;
+  /** The text between the two edits that add a pair of parentheses. @type {string | null} */
+  #halfEditedText = null;
 
   /** @param {(isFinal: boolean) => void} handleChange `isFinal` is false while the user may still be typing */
   constructor(handleChange) {
     this.#handleChange = handleChange;
-    this.#input.addEventListener("input", () => {
+    this.#input.addEventListener("input", (event) => {
+      if (event instanceof InputEvent && event.inputType.startsWith("history") && this.text === this.#halfEditedText) {
+        // The browser ignores a command during the event of another.
+        setTimeout(() => document.execCommand(event.inputType === "historyUndo" ? "undo" : "redo"));
+      }
       this.markError(null);
       this.#completions.update(false);
       handleChange(false);
@@ -43,8 +49,17 @@ export class Editor {
 
   /** @param {string} tag */
   insertTag(tag) {
-    const { text, start, end } = planInsertion(this.text, this.#input.selectionStart, this.#input.selectionEnd, tag);
-    this.#replaceText(text, start, end);
+    const { text, start, end, extendsWhole } = planInsertion(
+      this.text,
+      this.#input.selectionStart,
+      this.#input.selectionEnd,
+      tag,
+    );
+    if (extendsWhole) {
+      this.intersectWithTag(tag);
+    } else {
+      this.#replaceText(text, start, end);
+    }
   }
 
   /**
@@ -52,7 +67,11 @@ export class Editor {
    * @param {string} tag
    */
   intersectWithTag(tag) {
-    const hasWeakerOperator = splitTokens(this.text).some(({ text }) => /^x?or$/i.test(text));
+    let depth = 0;
+    const hasWeakerOperator = splitTokens(this.text).some(({ text }) => {
+      depth += Number(text === "(") - Number(text === ")");
+      return depth === 0 && /^x?or$/i.test(text);
+    });
     const start = this.text.length - this.text.trimStart().length;
     const end = this.text.trimEnd().length;
     // The text itself is not inserted again, which takes time quadratic in its number of lines.
@@ -60,6 +79,7 @@ export class Editor {
       this.#replaceText(quoteTag(tag), 0, this.text.length);
     } else if (hasWeakerOperator) {
       this.#replaceText("(", start, start);
+      this.#halfEditedText = this.text;
       this.#replaceText(`) AND ${quoteTag(tag)}`, end + 1, this.text.length);
     } else {
       this.#replaceText(` AND ${quoteTag(tag)}`, end, this.text.length);

@@ -1,18 +1,19 @@
 // Where a clicked tag goes in an expression, and what joins it to its neighbors.
 
-import { endsWithOperand, quoteTag, splitTokens } from "./syntax.js";
+import { endsWithOperand, quoteTag, splitOperands } from "./syntax.js";
 
 /** @typedef {import("./syntax.js").Token} Token */
 
 /**
  * Returns the edit that replaces the selected tokens with `tag`, or else adds it after the operand at the caret.
+ * `extendsWhole` says that it goes after the whole expression.
  * @param {string} expression
  * @param {number} selectionStart
  * @param {number} selectionEnd
  * @param {string} tag
  */
 export function planInsertion(expression, selectionStart, selectionEnd, tag) {
-  const tokens = joinOperandTokens(splitTokens(expression).filter(({ kind }) => kind !== "space"));
+  const tokens = splitOperands(expression);
   const findTokenAround = (/** @type {number} */ index) =>
     tokens.find(({ start, end }) => start < index && index < end);
   let start = findTokenAround(selectionStart)?.start ?? selectionStart;
@@ -30,33 +31,9 @@ export function planInsertion(expression, selectionStart, selectionEnd, tag) {
     startsOperand(tokens.find((token) => token.start >= end)) ? ` ${joiner}` : "",
   ].join("");
   const leadingSpace = /[^\s(]$/.test(before) && !text.startsWith(",") ? " " : "";
-  return { text: leadingSpace + text + (/^[^\s),]/.test(after) ? " " : ""), start, end };
-}
-
-/**
- * Makes one token of each tag range and each sample, so that no tag is inserted inside them.
- * @param {Token[]} tokens
- */
-function joinOperandTokens(tokens) {
-  /** @type {Token[]} */
-  const joined = [];
-  /** @type {string | undefined} */
-  let openKeyword;
-  for (const token of tokens) {
-    const keyword = token.kind === "keyword" ? token.text.toLowerCase() : undefined;
-    const previous = joined.at(-1);
-    if (previous !== undefined && (openKeyword !== undefined || keyword === "to")) {
-      previous.end = token.end;
-    } else {
-      joined.push(token);
-    }
-    if (keyword === "to" || keyword === "sample") {
-      openKeyword = keyword;
-    } else if (openKeyword === "to" || token.text === ")") {
-      openKeyword = undefined;
-    }
-  }
-  return joined;
+  const extendsWhole =
+    joiner === "AND" && after.trim() === "" && start === end && endsWithOperand(before) && isBalanced(tokens);
+  return { extendsWhole, text: leadingSpace + text + (/^[^\s),]/.test(after) ? " " : ""), start, end };
 }
 
 /**
@@ -78,6 +55,11 @@ function skipOperand(expression, tokens, index) {
   return end;
 }
 
+/** @param {Token[]} tokens */
+function isBalanced(tokens) {
+  return tokens.reduce((depth, { text }) => depth + Number(text === "(") - Number(text === ")"), 0) === 0;
+}
+
 /** @param {Token | undefined} token */
 function startsOperand(token) {
   return token !== undefined && !/^([),]|and|or|xor|but)$/i.test(token.text);
@@ -92,7 +74,7 @@ function isInsideFunction(tokens) {
   const openParentheses = [];
   for (const [index, { text }] of tokens.entries()) {
     if (text === "(") {
-      openParentheses.push(/^(any|at_least)$/i.test(tokens[index - 1]?.text ?? ""));
+      openParentheses.push(/^(any|at_least|sum)$/i.test(tokens[index - 1]?.text ?? ""));
     } else if (text === ")") {
       openParentheses.pop();
     }

@@ -2,18 +2,27 @@
 
 import { AudienceView } from "./audience-view.js";
 import { ClusterView } from "./cluster-view.js";
+import { DefinitionDialogs } from "./definition-dialogs.js";
+import { DefinitionsView } from "./definitions-view.js";
 import { getElement } from "./dom.js";
 import { cancelIdTypeLoad, loadIdType } from "./id-type.js";
 import { formatFragment, readLinkState, writeAddressBar } from "./link-state.js";
 import { startSession } from "./session.js";
 
-const views = { audience: new AudienceView(), cluster: new ClusterView() };
+const definitionDialogs = new DefinitionDialogs();
+
+/** @type {Record<string, { show: (roles: string[]) => void, hide: () => void }>} */
+const views = {
+  audience: new AudienceView(definitionDialogs),
+  definitions: new DefinitionsView(definitionDialogs),
+  cluster: new ClusterView(),
+};
 
 /** @type {string[] | null} */
 let roles = null;
 
 function showView() {
-  const selectedName = readLinkState().view === "cluster" ? "cluster" : "audience";
+  const selectedName = Object.hasOwn(views, readLinkState().view) ? readLinkState().view : "audience";
   for (const [name, view] of Object.entries(views)) {
     getElement(`${name}-view`, HTMLElement).hidden = roles === null || name !== selectedName;
     getElement(`${name}-link`, HTMLElement).ariaCurrent = name === selectedName ? "page" : null;
@@ -26,6 +35,7 @@ function showView() {
 
 for (const [id, view] of [
   ["audience-link", ""],
+  ["definitions-link", "definitions"],
   ["cluster-link", "cluster"],
 ]) {
   const link = getElement(id, HTMLAnchorElement);

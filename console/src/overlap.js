@@ -17,25 +17,29 @@ const MAX_COMPARISON_COUNT = 5;
 export async function loadOverlap(expression, comparisons, signal) {
   const listOthers = (/** @type {string[]} */ candidates) =>
     [...new Set(candidates)].filter((other) => other !== expression.trim());
-  const others = listOthers([...comparisons, ...listOperands(expression)]).slice(0, MAX_COMPARISON_COUNT);
-  const omissions = listOthers(comparisons)
-    .slice(MAX_COMPARISON_COUNT)
-    .map((other) => createOmission(other, `the limit is ${MAX_COMPARISON_COUNT} comparisons; remove another one`));
-  if (others.length === 0) {
+  const operands = listOthers(listOperands(expression)).slice(0, MAX_COMPARISON_COUNT);
+  const candidates = listOthers([...comparisons, ...operands]);
+  if (candidates.length === 0) {
     return createPlaceholder("Combine several tags, or add an expression to compare with.");
   }
+  const loadContent = async (/** @type {string[]} */ others) => [
+    ...others
+      .slice(MAX_COMPARISON_COUNT)
+      .filter((other) => comparisons.includes(other))
+      .map((other) => createOmission(other, `the limit is ${MAX_COMPARISON_COUNT} comparisons; remove another one`)),
+    ...(others.length === 0 ? [] : [await loadTable(expression, others.slice(0, MAX_COMPARISON_COUNT), signal)]),
+  ];
   try {
-    return createElement("div", {}, ...omissions, await loadTable(expression, others, signal));
+    return createElement("div", {}, ...(await loadContent(candidates)));
   } catch (error) {
     if (!isExpressionError(error)) {
       throw error;
     }
   }
   // One invalid expression fails the whole request, so each is checked alone.
-  const messages = await Promise.all(others.map((other) => checkComparison(other, signal)));
-  const validOthers = others.filter((_, index) => messages[index] === null);
-  const tables = validOthers.length === 0 ? [] : [await loadTable(expression, validOthers, signal)];
-  return createElement("div", {}, ...messages.filter((message) => message !== null), ...omissions, ...tables);
+  const messages = await Promise.all(candidates.map((other) => checkComparison(other, signal)));
+  const content = await loadContent(candidates.filter((_, index) => messages[index] === null));
+  return createElement("div", {}, ...messages.filter((message) => message !== null), ...content);
 }
 
 /**

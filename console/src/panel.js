@@ -110,11 +110,14 @@ export class Panel {
     this.#element.ariaBusy = "false";
     if (!content.isEqualNode(this.#element.firstChild)) {
       const listButtons = () => [...this.#element.querySelectorAll("button")];
-      const focusedValue = listButtons().find((button) => button === document.activeElement)?.value;
+      const oldButtons = listButtons();
+      const focusedIndex = oldButtons.findIndex((button) => button.isSameNode(document.activeElement));
       this.#element.replaceChildren(content);
-      listButtons()
-        .find(({ value }) => value === focusedValue)
-        ?.focus({ preventScroll: true });
+      if (focusedIndex >= 0) {
+        const buttons = listButtons();
+        const successor = buttons.find(({ value }) => value === oldButtons[focusedIndex].value);
+        (successor ?? buttons[focusedIndex] ?? buttons.at(-1))?.focus({ preventScroll: true });
+      }
     }
   }
 }

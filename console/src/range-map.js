@@ -49,8 +49,12 @@ export function formatBounds(range) {
 /**
  * @param {RangeStatus} range
  * @param {string} nodeId
+ * @param {string[]} downNodeIds
  */
-export function getReplicaState(range, nodeId) {
+export function getReplicaState(range, nodeId, downNodeIds) {
+  if (downNodeIds.includes(nodeId)) {
+    return "down";
+  }
   if (range.learners.includes(nodeId)) {
     return "learner";
   }
@@ -85,9 +89,10 @@ function computeColumns(ranges) {
 /**
  * @param {RangeStatus[]} ranges
  * @param {string[]} nodeIds
+ * @param {string[]} downNodeIds
  * @param {Metric} metric
  */
-export function createRangeMap(ranges, nodeIds, metric) {
+export function createRangeMap(ranges, nodeIds, downNodeIds, metric) {
   const columns = computeColumns(ranges);
   const loads = ranges.map((range) => range[metric]).filter((load) => load !== null);
   const maxLoad = Math.max(0, ...loads);
@@ -101,7 +106,10 @@ export function createRangeMap(ranges, nodeIds, metric) {
     const bar = createElement("span", { className: range.leader === null ? "unavailable" : "", title });
     loadTrack.append(setVariables(bar, { ...column, share: computeShare(range[metric] ?? 0, maxLoad) }));
     for (const nodeId of [...range.replicas, ...range.learners]) {
-      const replica = createElement("span", { className: `replica ${getReplicaState(range, nodeId)}`, title });
+      const replica = createElement("span", {
+        className: `replica ${getReplicaState(range, nodeId, downNodeIds)}`,
+        title,
+      });
       tracks.get(nodeId)?.append(setVariables(replica, column));
     }
     if (column.left >= nextLabelLeft && column.left < 0.97) {

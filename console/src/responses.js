@@ -11,27 +11,38 @@ const isString = (value) => typeof value === "string";
 /** @type {(isElement: Validator) => Validator} */
 const createListValidator = (isElement) => (value) => Array.isArray(value) && value.every(isElement);
 
+/** @type {(...names: string[]) => Validator} */
+const hasOnlyFields =
+  (...names) =>
+  (value) =>
+    value.constructor === Object && Object.keys(value).every((name) => names.includes(name));
+
 const isTagList = createListValidator((entry) => isString(entry?.tag) && isCount(entry.count));
 
 /** @type {Record<string, Validator>} */
-const VALIDATORS_BY_PATH = {
-  breakdown: ({ count, tags }) => isCount(count) && isTagList(tags),
-  cluster: ({ id_type }) => isString(id_type),
-  count: ({ count }) => isCount(count),
-  identity: ({ roles }) => createListValidator(isString)(roles),
-  nodes: ({ nodes }) => createListValidator((node) => isString(node?.node_id))(nodes),
-  overlap: ({ counts }) => createListValidator(createListValidator(isCount))(counts),
-  ranges: ({ ranges }) => createListValidator((range) => isString(range?.range_id))(ranges),
-  tags: ({ tags, next_tag }) => isTagList(tags) && (next_tag === null || isString(next_tag)),
-  "tags/save": ({ count }) => isCount(count),
+const VALIDATORS_BY_OPERATION = {
+  "POST breakdown": ({ count, tags }) => isCount(count) && isTagList(tags),
+  "GET cluster": ({ id_type }) => isString(id_type),
+  "POST count": ({ count }) => isCount(count),
+  "GET identity": ({ roles }) => createListValidator(isString)(roles),
+  "GET nodes": ({ nodes }) => createListValidator((node) => isString(node?.node_id))(nodes),
+  "POST overlap": ({ counts }) => createListValidator(createListValidator(isCount))(counts),
+  "GET ranges": ({ ranges }) => createListValidator((range) => isString(range?.range_id))(ranges),
+  "GET tags": ({ tags, next_tag }) => isTagList(tags) && (next_tag === null || isString(next_tag)),
+  "GET definitions": ({ definitions }) =>
+    createListValidator((entry) => isString(entry?.name) && isString(entry.expression))(definitions),
+  "POST definitions": hasOnlyFields("unknown_tags", "missing_days"),
+  "POST definitions/delete": hasOnlyFields(),
+  "POST tags/save": ({ count }) => isCount(count),
 };
 
 /**
+ * @param {string} method
  * @param {string} target the path after `v1/`, with or without a query string
  * @param {unknown} body
  */
-export function isWellFormedResponse(target, body) {
-  return body !== null && VALIDATORS_BY_PATH[target.split("?")[0]](body);
+export function isWellFormedResponse(method, target, body) {
+  return body !== null && VALIDATORS_BY_OPERATION[`${method} ${target.split("?")[0]}`](body);
 }
 
 /**

@@ -54,6 +54,14 @@ export function startSession(handleRoles) {
   scheduleLoad(0);
 }
 
+/**
+ * @param {string[]} roles
+ * @param {string} role
+ */
+export function hasRole(roles, role) {
+  return roles.includes(role) || roles.includes("admin");
+}
+
 /** @param {string} text */
 function parseToken(text) {
   const token = text.replace(TOKEN_PADDING, "");

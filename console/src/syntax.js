@@ -1,11 +1,11 @@
 // A tolerant tokenizer for highlighting and completion. The node's parser alone decides what is valid.
 
-/** @typedef {"space" | "keyword" | "tag" | "pattern" | "number" | "punctuation"} TokenKind */
+/** @typedef {"space" | "keyword" | "tag" | "pattern" | "definition" | "number" | "punctuation"} TokenKind */
 /** @typedef {{ kind: TokenKind, text: string, start: number, end: number, name: string }} Token */
 
 const KEYWORD = /^(and|or|xor|not|but|all|any|at_least)$/i;
-const BARE = String.raw`[\p{L}\p{Nd}\p{Mn}\p{Mc}_:.\/=\-]+`;
-const BARE_NAME = new RegExp(`^${BARE}$`, "u");
+const BARE_CHARACTER = String.raw`[\p{L}\p{Nd}\p{Mn}\p{Mc}_:.\/=\-]`;
+const BARE_NAME = new RegExp(`^${BARE_CHARACTER}+$`, "u");
 const QUOTE_PAIRS = [
   ['"', '"'],
   ["'", "'"],
@@ -14,7 +14,12 @@ const QUOTE_PAIRS = [
 ];
 const QUOTED = QUOTE_PAIRS.map(([open, close]) => String.raw`[${open}]((?:\\.|[^\\${close}])*)[${close}]?`).join("|");
 const CLOSING_QUOTE = new RegExp(`[${QUOTE_PAIRS.map(([, close]) => close).join("")}]$`, "u");
-const TOKEN = new RegExp(String.raw`\s+|(?:(${BARE})|${QUOTED})\*?|.`, "gsu");
+const DATE = String.raw`\{[\w +\-]{0,20}\}`;
+const TOKEN = new RegExp(
+  String.raw`\s+|@?(?:((?:${BARE_CHARACTER}|${DATE})+)|(?:${QUOTED})(?:${DATE})?)\*?|[<>!]=|.`,
+  "gsu",
+);
+const COMPARISON_OPERATOR = /^([<>]=?|[=!]=)$/;
 
 /**
  * Returns tokens that cover all of `text`.
@@ -31,6 +36,8 @@ export function splitTokens(text) {
     let kind = "tag";
     if (name === undefined) {
       kind = tokenText.trim() === "" ? "space" : "punctuation";
+    } else if (tokenText.startsWith("@")) {
+      kind = "definition";
     } else if (tokenText.endsWith("*")) {
       kind = "pattern";
     } else if (KEYWORD.test(tokenText)) {
@@ -45,7 +52,7 @@ export function splitTokens(text) {
 }
 
 /**
- * Marks TO and SAMPLE, which are keywords only where no tag could stand, and the arguments of SAMPLE, which are not tags.
+ * Marks TO, SAMPLE, SUM and `==`, which are no names only where no tag could stand, and the numbers of samples and comparisons.
  * @param {Token[]} tokens
  */
 function classifyByContext(tokens) {
@@ -59,8 +66,81 @@ function classifyByContext(tokens) {
       isInSample = true;
     } else if (/^to$/i.test(token.text) && tokens[index - 1]?.kind === "tag") {
       token.kind = "keyword";
+    } else if (/^sum$/i.test(token.text) && tokens[index + 1]?.text === "(") {
+      token.kind = "keyword";
+    } else if (token.text.startsWith("==") && (tokens[index - 1]?.kind === "tag" || tokens[index - 1]?.text === ")")) {
+      token.kind = token.text === "==" ? "punctuation" : "number";
+    } else if (token.kind === "tag" && isComparisonOperator(tokens[index - 1])) {
+      token.kind = "number";
     }
   }
+}
+
+/** @param {Token | undefined} token */
+function isComparisonOperator(token) {
+  return token?.kind === "punctuation" && COMPARISON_OPERATOR.test(token.text);
+}
+
+/** @param {Token} token */
+function hasRelativeDate({ text, name }) {
+  return text.includes("{") && (text.startsWith(name) || /\}\*?$/.test(text));
+}
+
+/**
+ * Returns whether `token` is a name whose quote is never closed.
+ * @param {Token} token
+ */
+export function hasOpenQuote({ text }) {
+  const name = text.replace(/^@/, "").replace(/\\./gsu, "_");
+  return /^\p{Quotation_Mark}/u.test(name) && !/.\p{Quotation_Mark}(\{[^}]*\})?\*?$/su.test(name);
+}
+
+/**
+ * Returns the tokens of `text` without spaces. Each tag range, sample and comparison is one token, with the `kind`, `text` and `name` of its first.
+ * @param {string} text
+ */
+export function splitOperands(text) {
+  const tokens = splitTokens(text).filter(({ kind }) => kind !== "space");
+  const joined = [];
+  for (let index = 0; index < tokens.length;) {
+    const lastIndex = Math.min(findOperandEnd(tokens, index), tokens.length - 1);
+    joined.push({ ...tokens[index], end: tokens[lastIndex].end, isRange: isKeyword(tokens[index + 1], "to") });
+    index = lastIndex + 1;
+  }
+  return joined;
+}
+
+/**
+ * Returns the index of the last token that belongs to the one at `index`.
+ * @param {Token[]} tokens
+ * @param {number} index
+ */
+function findOperandEnd(tokens, index) {
+  if (isKeyword(tokens[index + 1], "to")) {
+    return index + 2;
+  }
+  let lastIndex = index;
+  if (isKeyword(tokens[index], "sample") || isKeyword(tokens[index], "sum")) {
+    while (lastIndex < tokens.length && tokens[lastIndex].text !== ")") {
+      lastIndex++;
+    }
+    if (lastIndex === tokens.length && isKeyword(tokens[index], "sum")) {
+      return index;
+    }
+  }
+  const next = tokens[lastIndex + 1];
+  if (isComparisonOperator(next)) {
+    return lastIndex + 2;
+  }
+  return next?.kind === "number" && next.text.startsWith("==") ? lastIndex + 1 : lastIndex;
+}
+
+/**
+ * @param {Token | undefined} token
+ * @param {string} keyword in lower case
+ */
+function isKeyword(token, keyword) {
+  return token?.kind === "keyword" && token.text.toLowerCase() === keyword;
 }
 
 /**
@@ -97,8 +177,12 @@ export function parseTagName(text) {
  */
 export function mayReadTag(expression, tag) {
   const tokens = splitTokens(expression).filter((token) => token.kind !== "space");
-  return tokens.some(({ kind, text, name }, index) => {
-    if (kind === "keyword" && /^to$/i.test(text)) {
+  return tokens.some((token, index) => {
+    const { kind, text, name } = token;
+    if (kind === "definition" || hasRelativeDate(token)) {
+      return true;
+    }
+    if (isKeyword(token, "to")) {
       // Every tag of a range starts with the common prefix of its ends, up to a digit: digits compare as numbers.
       const [first, last] = [index - 1, index + 1].map((endIndex) => normalizeTag(tokens[endIndex]?.name ?? ""));
       let length = 0;
@@ -112,22 +196,19 @@ export function mayReadTag(expression, tag) {
 }
 
 /**
- * Returns the distinct tags of `expression`, each as an expression.
+ * Returns the distinct tags, definitions and comparisons of `expression`, each as an expression.
  * @param {string} expression
  */
 export function listOperands(expression) {
-  const tokens = splitTokens(expression).filter((token) => token.kind !== "space");
-  const isRangeKeyword = (/** @type {Token | undefined} */ token) =>
-    token?.kind === "keyword" && /^to$/i.test(token.text);
-  const operands = tokens.flatMap((token, index) => {
-    if (isRangeKeyword(token)) {
-      return `ANY(${tokens[index - 1]?.text} TO ${tokens[index + 1]?.text ?? ""})`;
+  const operands = splitOperands(expression).flatMap((token) => {
+    const text = expression.slice(token.start, token.end);
+    if (token.isRange || token.kind === "pattern") {
+      return `ANY(${text})`;
     }
-    if (token.kind === "pattern") {
-      return `ANY(${token.text})`;
+    if (token.kind === "tag" && text === token.text && !hasRelativeDate(token)) {
+      return quoteTag(token.name);
     }
-    const isRangeEnd = isRangeKeyword(tokens[index - 1]) || isRangeKeyword(tokens[index + 1]);
-    return token.kind === "tag" && !isRangeEnd ? quoteTag(token.name) : [];
+    return token.kind === "tag" || token.kind === "definition" || isKeyword(token, "sum") ? text : [];
   });
   return [...new Set(operands)];
 }
@@ -138,5 +219,8 @@ export function listOperands(expression) {
  */
 export function endsWithOperand(text) {
   const last = splitTokens(text).findLast((token) => token.kind !== "space");
-  return last !== undefined && (["tag", "pattern", "number"].includes(last.kind) || /^(\)|all)$/i.test(last.text));
+  return (
+    last !== undefined &&
+    (["tag", "pattern", "definition", "number"].includes(last.kind) || /^(\)|all)$/i.test(last.text))
+  );
 }

@@ -5,5 +5,6 @@ import "./syntax.test.js";
 import "./console.test.js";
 import "./input.test.js";
 import "./figures.test.js";
+import "./definitions.test.js";
 import "./outcomes.test.js";
 import "./faults.test.js";

@@ -104,6 +104,10 @@ test("shows the loss of two of three nodes, and their return", async () => {
   await page.getByText(/^Outage: .* (\d+) of \1 ranges/).waitFor();
   await waitForTotal("Stored per copyunknown");
   assert.doesNotMatch(await page.locator("#cluster-view").textContent(), /0 B/);
+  const replicaNames = await page.locator("#range-table tbody tr").first().locator(".replica-name").allTextContents();
+  assert.deepEqual(replicaNames.sort(), ["n1 without leader", "n2 down", "n3 down"]);
+  const audience = await openPage("#expression=sports");
+  await audience.locator("#expression-message.warning", { hasText: /is unavailable.*keeps trying/ }).waitFor();
   const { nodes } = JSON.parse(runOrthant(["nodes", "--format", "json"]));
   assert.deepEqual(
     nodes.map(({ state }) => state),

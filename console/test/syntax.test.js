@@ -1,6 +1,6 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { mayReadTag } from "../src/syntax.js";
+import { listOperands, mayReadTag } from "../src/syntax.js";
 
 test("finds every way in which an expression can read a tag", () => {
   for (const [expression, tag, expected] of [
@@ -14,7 +14,18 @@ test("finds every way in which an expression can read a tag", () => {
     ["ANY(a TO c)", "b", true],
     ["ANY(age:10 to age:19)", "campaign", false],
     ["sample AND to", "to", true],
+    ["NOT @other", "a", true],
+    ["NOT d:{today}", "d:2027-01-31", true],
+    ['NOT "@a{b}"', "c", false],
   ]) {
     assert.equal(mayReadTag(expression, tag), expected, expression);
   }
+});
+
+test("lists each comparison, definition and relative date as one operand", () => {
+  const operands = ["age>=25", "n == 1", "SUM(a*, b TO c) > 2", '@"a b"', "d:{today-1}", '"a b:"{today}', "sum", "==x"];
+  assert.deepEqual(listOperands(`${operands.join(" OR ")} OR AT_LEAST(2, d:{today-6} TO d:{today})`), [
+    ...operands,
+    "ANY(d:{today-6} TO d:{today})",
+  ]);
 });
