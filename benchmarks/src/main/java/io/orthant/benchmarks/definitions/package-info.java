@@ -1,0 +1,2 @@
+/** Measures what definitions and the check for missing days cost. */
+package io.orthant.benchmarks.definitions;
