@@ -81,7 +81,7 @@ class ProducerTest {
             producer.increment("n", 1, BigDecimal.ONE);
             producer.increment("n", 2, BigDecimal.TEN);
             producer.increment("n", 1, BigDecimal.TEN);
-            assertThatThrownBy(() -> producer.put("n", 1, new BigDecimal(0.1)))
+            assertThatThrownBy(() -> producer.put("n", 1, new BigDecimal("0.1234567")))
                     .hasMessageContaining("6 decimal places");
             firstResponse.complete(null);
         }

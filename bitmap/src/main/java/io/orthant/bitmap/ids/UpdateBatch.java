@@ -83,6 +83,9 @@ public final class UpdateBatch {
     /** A flag in the version's byte; see {@link #skipsUnknownUsers}. */
     private static final int SKIPS_UNKNOWN_USERS = 0x40;
 
+    /** Another flag; see {@link #mayHaveIncrements}. */
+    private static final int HAS_INCREMENTS = 0x10;
+
     private static final int HEADER_BYTES = 1 + Long.BYTES;
     private static final Kind[] KINDS = Kind.values();
 
@@ -94,7 +97,7 @@ public final class UpdateBatch {
 
     /** Wraps the result of {@link #getBytes()} without copying it, and checks only its version. */
     public static UpdateBatch wrap(byte[] bytes) {
-        if (bytes.length < HEADER_BYTES || (bytes[0] & ~SKIPS_UNKNOWN_USERS) != VERSION) {
+        if (bytes.length < HEADER_BYTES || (bytes[0] & ~(SKIPS_UNKNOWN_USERS | HAS_INCREMENTS)) != VERSION) {
             throw new IllegalArgumentException(
                     "not an update batch of version " + VERSION + ": length=" + bytes.length);
         }
@@ -129,6 +132,11 @@ public final class UpdateBatch {
     /** Returns whether a range must omit from the additions every user that it does not know. */
     public boolean skipsUnknownUsers() {
         return (bytes[0] & SKIPS_UNKNOWN_USERS) != 0;
+    }
+
+    /** Returns whether this batch, or one that it is a part of, has an {@code INCREMENT}. It reads no update. */
+    public boolean mayHaveIncrements() {
+        return (bytes[0] & HAS_INCREMENTS) != 0;
     }
 
     /** Returns a copy for which {@link #skipsUnknownUsers} holds, as it does for the parts of its {@link #partition}. */
@@ -383,6 +391,7 @@ public final class UpdateBatch {
         private final ByteSink sink;
         private IdSet.@Nullable Builder idBuilder;
         private long pairCount;
+        private boolean hasIncrements;
 
         public Builder() {
             this(256);
@@ -430,6 +439,7 @@ public final class UpdateBatch {
             if (!kind.hasValues()) {
                 throw new IllegalArgumentException("kind " + kind + " has no values");
             }
+            hasIncrements |= kind == Kind.INCREMENT;
             IdSet ids = pairs.getIds();
             writeHead(kind, tag.getBytes(UTF_8));
             writeIds(ids.toBytes(), 0, ids.getByteCount(), ids.getCardinality());
@@ -459,6 +469,7 @@ public final class UpdateBatch {
             for (IdSet.Cursor chunk = update.getIds(); chunk.next(); ) {
                 idCount += chunk.getCardinality();
             }
+            hasIncrements |= update.kind == Kind.INCREMENT;
             copyUpdate(update, update.idsOffset, update.idsEnd, 0, idCount);
             return this;
         }
@@ -479,6 +490,7 @@ public final class UpdateBatch {
         public Builder appendAll(UpdateBatch batch) {
             sink.writeBytes(batch.bytes, HEADER_BYTES, batch.bytes.length - HEADER_BYTES);
             pairCount += batch.getPairCount();
+            hasIncrements |= batch.mayHaveIncrements();
             return this;
         }
 
@@ -501,7 +513,8 @@ public final class UpdateBatch {
 
         private UpdateBatch build(byte versionAndFlags) {
             byte[] bytes = sink.toByteArray();
-            bytes[0] = versionAndFlags;
+            bytes[0] = (byte) (versionAndFlags | (hasIncrements ? HAS_INCREMENTS : 0));
+            hasIncrements = false;
             ByteSink.LONGS.set(bytes, 1, pairCount);
             sink.clear();
             pairCount = 0;

@@ -94,7 +94,11 @@ public final class RowDictionary {
         UpdateBatch.Builder result = new UpdateBatch.Builder();
         for (UpdateBatch.Cursor update = batch.openCursor(); update.next(); ) {
             UpdateBatch.Kind kind = update.getKind().deletesUsers() ? UpdateBatch.Kind.DELETE_USERS : update.getKind();
-            result.append(kind, update.getTag(), mapper.mapUpdate(update));
+            if (kind.hasValues()) {
+                result.appendValues(kind, update.getTag(), RowValues.toRows(mapper, update));
+            } else {
+                result.append(kind, update.getTag(), mapper.mapUpdate(update));
+            }
         }
         mapper.finishBatch();
         return result.build();

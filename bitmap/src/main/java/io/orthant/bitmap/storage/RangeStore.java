@@ -12,7 +12,6 @@ import io.orthant.bitmap.rows.RowSet;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -158,15 +157,9 @@ public final class RangeStore implements AutoCloseable {
         applyChange(batch.getBytes().length, target -> new StagedTags(target).stageUpdates(batch));
     }
 
-    /**
-     * Adds the IDs of each update to the staged copy that {@code getCopyName} returns for its tag, except for the members of the
-     * staged copies that {@code listMasks} returns. Both functions must be pure.
-     */
-    public void stageAdditions(
-            UpdateBatch batch, UnaryOperator<String> getCopyName, Function<String, List<String>> listMasks) {
-        applyChange(
-                batch.getBytes().length,
-                target -> new StagedTags(target).stageAdditions(batch, getCopyName, listMasks));
+    /** Stages input of a replace, which is ordered before the updates that {@code sets} hold. {@code batch} has only adds and puts. */
+    public void stageInput(UpdateBatch batch, ReplacementSets sets) {
+        applyChange(batch.getBytes().length, target -> new StagedInput(target, sets).stageInput(batch));
     }
 
     /** Makes the selected users the staged copy of {@code tag}. */
@@ -313,6 +306,8 @@ public final class RangeStore implements AutoCloseable {
             }
             finishUpdates();
             reopened.replayChanges(checkpoint);
+            // The original store has reported these.
+            reopened.content.overflows.clear();
             reopened.setBirthSeconds(content.birthSeconds);
             version.release();
             version = reopened.version.retain();

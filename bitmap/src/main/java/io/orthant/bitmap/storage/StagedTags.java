@@ -3,11 +3,10 @@ package io.orthant.bitmap.storage;
 import static io.orthant.bitmap.names.TagDictionary.KNOWN_USERS;
 
 import io.orthant.bitmap.expression.TagSet;
+import io.orthant.bitmap.ids.IdSets;
 import io.orthant.bitmap.ids.UpdateBatch;
 import io.orthant.bitmap.names.TagDictionary;
 import io.orthant.bitmap.rows.RowSet;
-import java.util.List;
-import java.util.function.Function;
 import java.util.function.UnaryOperator;
 
 /** Fills, switches and discards staged copies, which are internal tags under {@link TagKey#toStagedKey}. */
@@ -23,23 +22,22 @@ final class StagedTags {
     void stageUpdates(UpdateBatch batch) {
         try (TagDictionary.Pin pin = content.names.pinIds()) {
             for (UpdateBatch.Cursor update = content.toRows(batch).openCursor(); update.next(); ) {
-                writer.applyUpdate(provideCopyId(pin, update.getTag()), update.getKind(), update::getIds);
+                int copyId = provideCopyId(pin, update.getTag());
+                if (update.getKind() == UpdateBatch.Kind.INCREMENT) {
+                    incrementValues(copyId, update);
+                } else {
+                    writer.applyUpdate(copyId, update.getKind(), update::getIds);
+                }
             }
         }
     }
 
-    void stageAdditions(
-            UpdateBatch batch, UnaryOperator<String> getCopyName, Function<String, List<String>> listMasks) {
-        try (TagDictionary.Pin pin = content.names.pinIds()) {
-            for (UpdateBatch.Cursor update = content.toRows(batch).openCursor(); update.next(); ) {
-                RowSet rows = RowSet.of(update.getIds());
-                for (String mask : listMasks.apply(update.getTag())) {
-                    rows = rows.subtract(readCopy(mask));
-                }
-                writer.editTag(
-                        provideCopyId(pin, getCopyName.apply(update.getTag())), rows.collectRows()::openCursor, true);
-            }
-        }
+    private void incrementValues(int copyId, UpdateBatch.Cursor update) {
+        PendingEdits edits = new PendingEdits();
+        IdSets.collect(update.getIds())
+                .forEach(row -> edits.appendValueEdit(
+                        copyId, (int) row, SortedEdits.INCREMENT, update.getValue(edits.getCount())));
+        edits.applyEdits(writer, 0, edits.getCount());
     }
 
     void switchTags(TagSwitch tagSwitch) {
@@ -81,7 +79,7 @@ final class StagedTags {
         return content.readRows(content.findId(TagKey.of(tag).toStagedKey()));
     }
 
-    private static int provideCopyId(TagDictionary.Pin pin, String tag) {
+    static int provideCopyId(TagDictionary.Pin pin, String tag) {
         return pin.provideId(TagKey.of(tag).toStagedKey().getName());
     }
 }

@@ -20,12 +20,12 @@ public final class TagReplacement {
     }
 
     /**
-     * Stages additions to the targets, and returns the number of skipped pairs of unknown users. After {@code overloaded} the call
+     * Stages adds and puts to the targets, and returns the number of skipped pairs of unknown users. After {@code overloaded} the call
      * may be repeated; any other failure is final.
      */
     public CompletableFuture<Long> addMembers(UpdateBatch batch) {
         for (UpdateBatch.Cursor update = batch.openCursor(); update.next(); ) {
-            if (update.getKind() != UpdateBatch.Kind.ADD) {
+            if (update.getKind() != UpdateBatch.Kind.ADD && update.getKind() != UpdateBatch.Kind.PUT) {
                 throw new IllegalArgumentException(
                         "a range would stage the IDs of " + update.getKind() + " as members");
             }

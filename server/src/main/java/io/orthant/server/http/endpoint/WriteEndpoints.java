@@ -170,7 +170,7 @@ public final class WriteEndpoints {
         long deletionCount = updates.deletedIdCount() > 0 ? batch.countPairs(Kind::deletesUsers) : 0;
         long additionCount = batch.skipsUnknownUsers() ? batch.countPairs(Kind::addsUsers) : 0;
         WriteOptions options = getWriteOptions(request);
-        if (updates.hasIncrements() && options.producerId() == null) {
+        if (batch.mayHaveIncrements() && options.producerId() == null) {
             throw Parameters.createError(
                     "op \"increment\" needs \"producer_id\" and \"sequence\", so that a retry does not count twice");
         }

@@ -8,4 +8,4 @@ import io.orthant.bitmap.ids.UpdateBatch;
  * @param submittedPairCount counts repeated pairs too, unlike the batch
  * @param deletedIdCount the part of those pairs that deletes users
  */
-public record Updates(UpdateBatch batch, long submittedPairCount, long deletedIdCount, boolean hasIncrements) {}
+public record Updates(UpdateBatch batch, long submittedPairCount, long deletedIdCount) {}

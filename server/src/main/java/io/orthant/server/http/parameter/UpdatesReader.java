@@ -28,7 +28,6 @@ final class UpdatesReader {
     private long[] userIds = new long[16];
     private int pairCount;
     private int deletedIdCount;
-    private boolean hasIncrements;
 
     private UpdatesReader(JsonParser parser, IdScheme scheme) {
         this.parser = parser;
@@ -42,7 +41,7 @@ final class UpdatesReader {
         while (parser.nextToken() != JsonToken.END_ARRAY) {
             reader.readUpdate(batch);
         }
-        return new Updates(batch.build(), reader.pairCount, reader.deletedIdCount, reader.hasIncrements);
+        return new Updates(batch.build(), reader.pairCount, reader.deletedIdCount);
     }
 
     static IdSet readUserIds(JsonParser parser, IdScheme scheme) throws IOException {
@@ -111,7 +110,6 @@ final class UpdatesReader {
             TagNames.checkAssignment(name, tag);
             batch.appendAssignment(name, tag, takeIds(idCount));
         } else if (kind.hasValues()) {
-            hasIncrements |= kind == UpdateBatch.Kind.INCREMENT;
             batch.appendValues(kind, name, takePairs(kind, pairCount - firstPairCount, requireField(values, "values")));
         } else if (scheme.hasStrings()) {
             batch.append(kind, name, takeIds(idCount));

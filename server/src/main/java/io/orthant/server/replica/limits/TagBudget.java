@@ -148,15 +148,16 @@ public final class TagBudget {
                 : TagDictionary.NAME_OVERHEAD_BYTES + (long) length;
     }
 
-    /** Returns the cost of the mask that {@link TagStager} needs for {@code update}, or 0 if it needs none. */
+    /** Returns the cost of the sets that {@link TagStager} needs for {@code update}. */
     private static long getMaskBytes(UpdateBatch.Cursor update, ReadView view, NameCost cost) {
+        long byteCount = 0;
         for (TagChange change : view.tagVersions().staged()) {
-            if (TagStager.masksRemoval(change, update)) {
-                byte[] name = change.getMaskTag(update.getTag()).getBytes(StandardCharsets.UTF_8);
-                return cost.getByteCount(name, 0, name.length);
+            for (String set : TagStager.listRecordingSets(change, update)) {
+                byte[] name = set.getBytes(StandardCharsets.UTF_8);
+                byteCount += cost.getByteCount(name, 0, name.length);
             }
         }
-        return 0;
+        return byteCount;
     }
 
     private static long countNewBytes(Operation operation, ReadView view, long freeBytes, NameCost cost) {

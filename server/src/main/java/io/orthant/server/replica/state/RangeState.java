@@ -10,6 +10,8 @@ import io.orthant.bitmap.storage.KnownUsers;
 import io.orthant.bitmap.storage.RangeStore;
 import io.orthant.bitmap.storage.RangeVersion;
 import io.orthant.bitmap.storage.SuppressionList;
+import io.orthant.bitmap.storage.UserValues;
+import io.orthant.client.api.StreamChange;
 import io.orthant.client.api.StreamSegment;
 import io.orthant.raft.Entry;
 import io.orthant.server.codec.RecordCodec;
@@ -27,6 +29,7 @@ import io.orthant.server.replica.range.RestoreFence;
 import io.orthant.server.replica.range.RestoreStep;
 import io.orthant.server.replica.range.TagImage;
 import io.orthant.server.replica.range.Write;
+import io.orthant.server.replica.streams.IngestReply;
 import io.orthant.server.replica.streams.StreamTable;
 import io.orthant.server.replica.tags.TagOperationRegistry;
 import io.orthant.server.replica.tags.TagStep;
@@ -267,25 +270,51 @@ public final class RangeState {
             return applyTagStep(stage);
         }
         long count = order == 0 ? producers.getCount(write) : applyOperation(write.operation());
-        if (count == 0) {
+        byte[] overflows = write.operation() instanceof Operation.Update(byte[] batch)
+                ? collectOverflows("producer " + write.producerId(), write.sequence(), batch, order > 0)
+                : null;
+        if (count == 0 && overflows == null) {
             return DONE;
         }
-        if (order > 0) {
+        if (count != 0 && order > 0) {
             producers.recordCount(write, count);
         }
-        return new Result.Completed(Outcome.DONE, count);
+        return new Result.Completed(Outcome.DONE, count, overflows);
+    }
+
+    /** Returns the encoded increments of {@code bytes} that have overflowed, in the last update if it {@code isNew} and otherwise in an earlier one. */
+    private byte @Nullable [] collectOverflows(String source, long number, byte[] bytes, boolean isNew) {
+        UpdateBatch batch = UpdateBatch.wrap(bytes);
+        if (!batch.mayHaveIncrements()) {
+            return null;
+        }
+        if (!isNew) {
+            return OverflowRecords.findOverflows(metadata, source, number, batch);
+        }
+        UpdateBatch overflows = UserValues.takeOverflows(store);
+        if (overflows.isEmpty()) {
+            return null;
+        }
+        metadata = OverflowRecords.addRecord(metadata, source, number, batch, overflows);
+        return overflows.getBytes();
     }
 
     private Result applyIngest(Operation.Ingest ingest) {
         IdInterval interval = descriptor.interval();
         byte[] batch = ingest.batch();
-        long count =
-                batch != null && streams.hasExpectedOffsets(ingest.changes().getFirst(), interval)
-                        ? applyOperation(new Operation.Update(batch))
-                        : 0;
+        long count = 0;
+        byte[] overflows = null;
+        if (batch != null) {
+            StreamChange advance = ingest.changes().getFirst();
+            boolean isNew = streams.hasExpectedOffsets(advance, interval);
+            count = isNew ? applyOperation(new Operation.Update(batch)) : 0;
+            String source = "stream " + advance.position().epoch() + " " + advance.stream();
+            overflows = collectOverflows(source, advance.position().offset(), batch, isNew);
+        }
         streams = streams.withChanges(ingest.changes(), interval);
+        byte[] segments = StreamTable.encodeSegments(streams.listResults(ingest.changes(), interval));
         return new Result.Completed(
-                Outcome.DONE, count, StreamTable.encodeSegments(streams.listResults(ingest.changes(), interval)));
+                Outcome.DONE, count, new IngestReply(segments, overflows == null ? new byte[0] : overflows).encode());
     }
 
     /** Applies a step whose repetition does no harm. */

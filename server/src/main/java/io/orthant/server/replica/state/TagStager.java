@@ -1,9 +1,11 @@
 package io.orthant.server.replica.state;
 
+import io.orthant.bitmap.Decimals;
 import io.orthant.bitmap.evaluation.Plan;
 import io.orthant.bitmap.expression.TagSet;
 import io.orthant.bitmap.ids.IdSet;
 import io.orthant.bitmap.ids.IdSets;
+import io.orthant.bitmap.ids.IdValues;
 import io.orthant.bitmap.ids.UpdateBatch;
 import io.orthant.bitmap.storage.KnownUsers;
 import io.orthant.bitmap.storage.RangeStore;
@@ -15,6 +17,7 @@ import io.orthant.server.replica.tags.TagStep;
 import io.orthant.server.replica.tags.TagVersions;
 import io.orthant.server.replica.tags.TargetSizes;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Predicate;
 
@@ -96,9 +99,7 @@ public final class TagStager {
         }
         UpdateBatch submittedBatch = UpdateBatch.wrap(step.batch());
         UpdateBatch batch = omitSkippedUsers(submittedBatch);
-        String deletedUsersTag = change.getMaskTag(UpdateBatch.NO_TAG);
-        store.stageAdditions(batch, tag -> tag, tag -> List.of(change.getMaskTag(tag), deletedUsersTag));
-        store.stageAdditions(batch, _ -> change.getNewUsersTag(), _ -> List.of(deletedUsersTag));
+        store.stageInput(batch, change);
         return submittedBatch.getPairCount() - batch.getPairCount();
     }
 
@@ -156,11 +157,23 @@ public final class TagStager {
         }
     }
 
-    /** Returns whether {@code update} removes users from a target of a replace, which records them in a mask of that tag. */
-    public static boolean masksRemoval(TagChange change, UpdateBatch.Cursor update) {
-        return change.addsUsers()
-                && update.getKind() == UpdateBatch.Kind.REMOVE
-                && change.targets().contains(update.getTag());
+    /** Returns the {@code ReplacementSets} in which {@code change} records an update that names a tag or a prefix. */
+    public static List<String> listRecordingSets(TagChange change, UpdateBatch.Cursor update) {
+        UpdateBatch.Kind kind = update.getKind();
+        if (!change.addsUsers() || kind == UpdateBatch.Kind.ADD) {
+            return List.of();
+        }
+        String tag = update.getTag();
+        boolean isTarget = kind != UpdateBatch.Kind.UNASSIGN && change.targets().contains(tag);
+        if (kind.hasPrefix() && change.targets().overlaps(TagSet.ofPrefix(update.getPrefix()))) {
+            String assignments = change.getAssignmentsTag(update.getPrefix());
+            return isTarget ? List.of(assignments, change.getOwnAssignmentsTag(tag)) : List.of(assignments);
+        }
+        return switch (kind) {
+            case REMOVE, PUT -> isTarget ? List.of(change.getMaskTag(tag)) : List.of();
+            case INCREMENT -> isTarget ? List.of(change.getIncrementsTag(tag)) : List.of();
+            default -> List.of();
+        };
     }
 
     private static boolean blocksStaging(TagChange staged, TagChange change) {
@@ -190,8 +203,8 @@ public final class TagStager {
     }
 
     /**
-     * A replace is ordered at its {@code Stage} step, so members that arrive later must not undo a removal since then. Masks
-     * hold those users: one for each tag, and one without a tag for deleted users. A suppressed user needs a mask only once the
+     * A replace is ordered at its {@code Stage} step, so members that arrive later must not undo an update since then. Its {@code
+     * ReplacementSets} hold those. A suppressed user needs a mask only once the
      * suppression ends.
      */
     private void maskRemovedUsers(TagChange change, UpdateBatch batch, IdSet unsuppressedUsers) {
@@ -200,13 +213,29 @@ public final class TagStager {
             masks.append(UpdateBatch.Kind.ADD, change.getMaskTag(UpdateBatch.NO_TAG), unsuppressedUsers);
         }
         for (UpdateBatch.Cursor update = batch.openCursor(); update.next(); ) {
-            if (update.getKind() == UpdateBatch.Kind.DELETE_USERS || masksRemoval(change, update)) {
-                masks.append(UpdateBatch.Kind.ADD, change.getMaskTag(update.getTag()), IdSets.collect(update.getIds()));
+            if (update.getKind() == UpdateBatch.Kind.DELETE_USERS) {
+                masks.append(
+                        UpdateBatch.Kind.ADD, change.getMaskTag(UpdateBatch.NO_TAG), IdSets.collect(update.getIds()));
+            }
+            for (String set : listRecordingSets(change, update)) {
+                recordUpdate(masks, set, update);
             }
         }
         if (!masks.isEmpty()) {
             store.stageUpdates(masks.build());
         }
+    }
+
+    private static void recordUpdate(UpdateBatch.Builder sets, String set, UpdateBatch.Cursor update) {
+        IdSet userIds = IdSets.collect(update.getIds());
+        UpdateBatch.Kind kind = update.getKind();
+        if (kind == UpdateBatch.Kind.REMOVE || kind == UpdateBatch.Kind.PUT) {
+            sets.append(UpdateBatch.Kind.ADD, set, userIds);
+            return;
+        }
+        long[] values = new long[(int) userIds.getCardinality()];
+        Arrays.setAll(values, rank -> kind.hasValues() ? update.getValue(rank) : Decimals.ONE);
+        sets.appendValues(UpdateBatch.Kind.INCREMENT, set, new IdValues(userIds, values));
     }
 
     /** Returns the users whose suppression {@code batch} will end. No request both starts and ends one. */

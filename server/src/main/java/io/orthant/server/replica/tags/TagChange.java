@@ -1,6 +1,7 @@
 package io.orthant.server.replica.tags;
 
 import io.orthant.bitmap.expression.TagSet;
+import io.orthant.bitmap.storage.ReplacementSets;
 import io.orthant.bitmap.storage.TagSwitch;
 
 /**
@@ -8,7 +9,7 @@ import io.orthant.bitmap.storage.TagSwitch;
  *
  * @param addsUsers whether its switch may also add known users
  */
-public record TagChange(long operationId, TagSet targets, boolean addsUsers) {
+public record TagChange(long operationId, TagSet targets, boolean addsUsers) implements ReplacementSets {
     /** Every range of a node decodes the same names from its own log entry, and keeps them in {@link TagVersions}. */
     public TagChange {
         targets = new TagSet(
@@ -25,13 +26,28 @@ public record TagChange(long operationId, TagSet targets, boolean addsUsers) {
         return "\u0001" + operationId + "/";
     }
 
-    /** Names the users of the input. One who is removed from the target again still becomes known. */
+    @Override
     public String getNewUsersTag() {
         return getAuxiliaryPrefix() + "new";
     }
 
-    /** Names the users who were removed from {@code tag} since the staging; for the empty name, the deleted users. */
+    @Override
     public String getMaskTag(String tag) {
         return getAuxiliaryPrefix() + "removed/" + tag;
+    }
+
+    @Override
+    public String getIncrementsTag(String tag) {
+        return getAuxiliaryPrefix() + "incremented/" + tag;
+    }
+
+    @Override
+    public String getAssignmentsTag(String prefix) {
+        return getAuxiliaryPrefix() + "assigned/" + prefix;
+    }
+
+    @Override
+    public String getOwnAssignmentsTag(String tag) {
+        return getAuxiliaryPrefix() + "assigned-to/" + tag;
     }
 }

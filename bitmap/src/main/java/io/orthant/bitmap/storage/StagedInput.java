@@ -1,0 +1,107 @@
+package io.orthant.bitmap.storage;
+
+import static io.orthant.bitmap.Decimals.NO_VALUE;
+
+import io.orthant.bitmap.Decimals;
+import io.orthant.bitmap.ids.IdSet;
+import io.orthant.bitmap.ids.IdSets;
+import io.orthant.bitmap.ids.UpdateBatch;
+import io.orthant.bitmap.names.TagDictionary;
+import io.orthant.bitmap.rows.RowSet;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Applies the input of a replace to the staged copies, as if it preceded the updates in {@link ReplacementSets}. The input of a pair is
+ * void if the pair is masked, or if an assignment that covers its tag named another. Otherwise the pair's increments are added to it.
+ */
+final class StagedInput {
+    private final RangeContent content;
+    private final ReplacementSets sets;
+    private final List<String> assignedPrefixes;
+
+    StagedInput(RangeContent content, ReplacementSets sets) {
+        this.content = content;
+        this.sets = sets;
+        String start = sets.getAssignmentsTag("");
+        TagKey startKey = TagKey.of(start).toStagedKey();
+        assignedPrefixes = content.streamIds(startKey, startKey)
+                .mapToObj(tagId ->
+                        TagKey.of(content.names, tagId).toLiveKey().toString().substring(start.length()))
+                .toList();
+    }
+
+    /** {@code batch} has only {@code ADD} and {@code PUT}. */
+    void stageInput(UpdateBatch batch) {
+        PageWriter writer = content.getWriter();
+        try (TagDictionary.Pin pin = content.names.pinIds()) {
+            for (UpdateBatch.Cursor update = content.toRows(batch).openCursor(); update.next(); ) {
+                String tag = update.getTag();
+                RowSet users = RowSet.of(update.getIds()).subtract(readCopy(sets.getMaskTag(UpdateBatch.NO_TAG)));
+                IdSet rows = users.subtract(readCopy(sets.getMaskTag(tag))).collectRows();
+                writer.editTag(
+                        StagedTags.provideCopyId(pin, sets.getNewUsersTag()), users.collectRows()::openCursor, true);
+                int copyId = StagedTags.provideCopyId(pin, tag);
+                List<String> prefixes =
+                        assignedPrefixes.stream().filter(tag::startsWith).toList();
+                if (update.getKind().hasValues()
+                        || !prefixes.isEmpty()
+                        || content.hasTag(findCopyId(sets.getIncrementsTag(tag)))) {
+                    stageValues(update, rows, prefixes, copyId);
+                } else {
+                    writer.editTag(copyId, rows::openCursor, true);
+                }
+            }
+        }
+    }
+
+    /** Stages the pairs of {@code update} that are in {@code unmaskedRows}. */
+    private void stageValues(UpdateBatch.Cursor update, IdSet unmaskedRows, List<String> prefixes, int copyId) {
+        long[] rows = IdSets.collect(update.getIds()).toArray();
+        long[] keptRows = unmaskedRows.toArray();
+        long[] values = readValues(sets.getIncrementsTag(update.getTag()), keptRows);
+        long[] ownAssignments = readValues(sets.getOwnAssignmentsTag(update.getTag()), keptRows);
+        List<long[]> assignments = new ArrayList<>();
+        prefixes.forEach(prefix -> assignments.add(readValues(sets.getAssignmentsTag(prefix), keptRows)));
+        PendingEdits edits = new PendingEdits();
+        edits.appendEdit(copyId, 0, SortedEdits.STAMP);
+        for (int index = 0, rank = 0; index < keptRows.length; index++) {
+            while (rows[rank] != keptRows[index]) {
+                rank++;
+            }
+            long assignmentCount = 0;
+            for (long[] counts : assignments) {
+                assignmentCount += counts[index];
+            }
+            long input = update.getKind().hasValues() ? update.getValue(rank) : Decimals.ONE;
+            if (assignmentCount == ownAssignments[index]) {
+                long sum = input + values[index];
+                edits.appendValueEdit(
+                        copyId, (int) keptRows[index], SortedEdits.PUT, Decimals.isValid(sum) ? sum : input);
+            }
+        }
+        edits.applyEdits(content.getWriter(), 0, edits.getCount());
+    }
+
+    /** Returns 0 for a row that the staged copy of {@code tag} lacks. */
+    private long[] readValues(String tag, long[] rows) {
+        long[] values = new long[rows.length];
+        try (TagView view = new TagView()) {
+            if (view.open(new RangeVersion(content), TagKey.of(tag).toStagedKey())) {
+                for (int index = 0; index < rows.length; index++) {
+                    long value = view.findValue((int) rows[index]);
+                    values[index] = value == NO_VALUE ? 0 : value;
+                }
+            }
+        }
+        return values;
+    }
+
+    private RowSet readCopy(String tag) {
+        return content.readRows(findCopyId(tag));
+    }
+
+    private int findCopyId(String tag) {
+        return content.findId(TagKey.of(tag).toStagedKey());
+    }
+}
