@@ -64,7 +64,7 @@ class UpdateAdmissionTest {
         assertThat(overload.successMillis.size()).isGreaterThan(9 * CAPACITY);
         assertThat(overload.successMillis.stream().sorted().toList().get(5 * CAPACITY))
                 .as("median")
-                .isLessThan(1500);
+                .isLessThan(1000);
         assertThat(overload.refusalMillis)
                 .filteredOn(millis -> millis < 20)
                 .hasSizeGreaterThan(overload.refusalMillis.size() * 9 / 10);

@@ -41,7 +41,7 @@ final class AdmissionQueue {
     private static final long OVERLOAD_NANOS = MILLISECONDS.toNanos(3000);
 
     /** A higher latency of few requests comes from the queues that other entry nodes have caused. */
-    private static final long MAX_IDLE_LATENCY_NANOS = MILLISECONDS.toNanos(700);
+    private static final long MAX_IDLE_LATENCY_NANOS = MILLISECONDS.toNanos(400);
 
     private static final int LATENCY_SAMPLE_DIVISOR = 4;
 
@@ -218,15 +218,18 @@ final class AdmissionQueue {
         if (hasSucceeded && (ticket.hasStartedIdle || sampleNanos < idleLatencyNanos)) {
             idleLatencyNanos += (sampleNanos - idleLatencyNanos) / LATENCY_SAMPLE_DIVISOR;
         }
+        long recentNanos = Math.min(latencyNanos, PeerMonitor.LONG_SILENCE_NANOS);
         recentLatencyNanos =
-                Math.max(sampleNanos, recentLatencyNanos + (sampleNanos - recentLatencyNanos) / LATENCY_SAMPLE_DIVISOR);
-        long excessNanos = Math.max(0, latencyNanos - idleLatencyNanos) - TARGET_DELAY_NANOS;
-        if (excessNanos > 0) {
-            windowCost -= ticket.cost * ((double) excessNanos / (double) latencyNanos);
-        } else if (2 * running.cost >= windowCost) {
-            windowCost -= ticket.cost * ((double) excessNanos / TARGET_DELAY_NANOS);
+                Math.max(recentNanos, recentLatencyNanos + (recentNanos - recentLatencyNanos) / LATENCY_SAMPLE_DIVISOR);
+        double excessNanos = (double) (Math.max(0, latencyNanos - idleLatencyNanos) - TARGET_DELAY_NANOS);
+        double cost = (double) ticket.cost;
+        windowCost = Math.max(windowCost, cost * minWindowCount.getAsInt());
+        // One more request per round trip lets the windows of several entry nodes converge to equal shares.
+        double change =
+                cost / windowCost - excessNanos / (double) (excessNanos > 0 ? latencyNanos : TARGET_DELAY_NANOS);
+        if (change < 0 || 2 * running.cost >= windowCost) {
+            windowCost += cost * change;
         }
-        windowCost = Math.max(windowCost, (double) ticket.cost * minWindowCount.getAsInt());
     }
 
     private boolean hasRoom() {
