@@ -131,8 +131,8 @@ public final class WriteCoordinator {
     }
 
     /** Throws {@code overloaded} if {@link #update} would most likely fail with it, which saves parsing the request. */
-    public void checkCapacity() {
-        if (admission.isFull()) {
+    public void checkCapacity(long waitedNanos) {
+        if (admission.refusesUnparsed(waitedNanos)) {
             throw createDelayError();
         }
     }

@@ -78,7 +78,8 @@ public final class WriteEndpoints {
 
     public List<Endpoint> listEndpoints() {
         return List.of(
-                createWrite("/updates", Input.BULK_JSON, Execution.INLINE, this::applyUpdates, updatesField),
+                createWrite("/updates", Input.BULK_JSON, Execution.INLINE, this::applyUpdates, updatesField)
+                        .withCapacityCheck(writes::checkCapacity),
                 createWrite(
                         "/users/delete",
                         Input.BULK_JSON,

@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,6 +29,9 @@ public record Endpoint(
     /** Computes a {@link Response}, a record to send as JSON, or null for {@code {}}. */
     public interface Handler {
         CompletableFuture<?> handleRequest(Request request) throws IOException;
+
+        /** Throws {@code overloaded} if a large body, which has waited {@code waitedNanos} for a worker, is not worth parsing. */
+        default void checkCapacity(long waitedNanos) {}
     }
 
     /** Where a request's content is. */
@@ -79,6 +83,21 @@ public record Endpoint(
     /** Returns a GET endpoint without parameters. */
     public static Endpoint ofResource(String path, @Nullable Role role, Execution execution, Handler handler) {
         return new Endpoint(HttpMethod.GET, path, role, Input.NONE, List.of(), execution, handler);
+    }
+
+    /** Returns this endpoint with {@code check} as its {@link Handler#checkCapacity}. */
+    public Endpoint withCapacityCheck(LongConsumer check) {
+        return new Endpoint(method, path, role, input, fields, execution, new Handler() {
+            @Override
+            public CompletableFuture<?> handleRequest(Request request) throws IOException {
+                return handler.handleRequest(request);
+            }
+
+            @Override
+            public void checkCapacity(long waitedNanos) {
+                check.accept(waitedNanos);
+            }
+        });
     }
 
     public String getName() {

@@ -25,6 +25,7 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.LongConsumer;
 import java.util.function.LongFunction;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
@@ -174,11 +175,22 @@ public final class EndpointRouter {
                     ? parsingExecutors.apply(request.getClientId())
                     : Runnable::run;
         }
+        LongConsumer capacityCheck =
+                body.readableBytes() > Request.SMALL_REQUEST_BYTES ? endpoint.handler()::checkCapacity : _ -> {};
         return accessControl
                 .awaitFreshness(endpoint)
-                .thenRunAsync(() -> accessControl.checkNotRevoked(request), request.getConnectionExecutor())
                 .thenApplyAsync(
-                        _ -> accessControl.guardResult(request, endpoint, runHandler(request, endpoint, body)),
+                        _ -> {
+                            accessControl.checkNotRevoked(request);
+                            capacityCheck.accept(0);
+                            return System.nanoTime();
+                        },
+                        request.getConnectionExecutor())
+                .thenApplyAsync(
+                        queuedNanos -> {
+                            capacityCheck.accept(System.nanoTime() - queuedNanos);
+                            return accessControl.guardResult(request, endpoint, runHandler(request, endpoint, body));
+                        },
                         executor)
                 .thenCompose(result -> result.whenComplete(
                                 (_, _) -> request.getTrace().endStage(Stage.OTHER, System.nanoTime()))

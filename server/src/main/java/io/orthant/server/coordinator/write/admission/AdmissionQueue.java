@@ -36,7 +36,7 @@ final class AdmissionQueue {
     static final long TARGET_DELAY_NANOS = MILLISECONDS.toNanos(300);
 
     /** Longer than an election. */
-    private static final long MAX_WAIT_NANOS = MILLISECONDS.toNanos(2000);
+    static final long MAX_WAIT_NANOS = MILLISECONDS.toNanos(2000);
 
     private static final long OVERLOAD_NANOS = MILLISECONDS.toNanos(3000);
 
@@ -162,6 +162,10 @@ final class AdmissionQueue {
 
     private boolean isCheckScheduled;
     private boolean isStarting;
+
+    /** Until then, a request has recently bypassed the window, so others may too. */
+    private long bypassEndNanos;
+
     private volatile boolean isFull;
 
     /**
@@ -175,6 +179,7 @@ final class AdmissionQueue {
         long now = loop.getNanoTime();
         waiting.overloadEndNanos = now;
         blocked.overloadEndNanos = now;
+        bypassEndNanos = now;
     }
 
     /** Leaves a request that has waited for an election the time to run. */
@@ -182,7 +187,7 @@ final class AdmissionQueue {
         return timeoutNanos - timeoutNanos / 4;
     }
 
-    /** Returns whether a further request would most likely be refused. Any thread may call it. */
+    /** Returns whether a further request would most likely be refused, whichever ranges it affects. Any thread may call it. */
     boolean isFull() {
         return isFull;
     }
@@ -200,13 +205,14 @@ final class AdmissionQueue {
         } else if (waiting.members.isEmpty() && hasRoom()) {
             startTicket(ticket, running);
         } else if (canBypass(ticket)) {
+            bypassEndNanos = loop.getNanoTime() + OVERLOAD_NANOS;
             startTicket(ticket, bypassing);
         } else if (isQueueFull()) {
             refuseExcess(ticket, waiting);
         } else {
             ticket.moveTo(waiting);
         }
-        isFull = isQueueFull();
+        updateFullness();
         scheduleCheck();
         return ticket;
     }
@@ -242,6 +248,10 @@ final class AdmissionQueue {
 
     private boolean isQueueFull() {
         return isOverloaded(waiting) && waiting.cost > windowCost / OVERLOADED_QUEUE_DIVISOR;
+    }
+
+    private void updateFullness() {
+        isFull = isQueueFull() && loop.getNanoTime() - bypassEndNanos >= 0;
     }
 
     private boolean isBlocked(Ticket ticket) {
@@ -308,7 +318,7 @@ final class AdmissionQueue {
             }
         }
         isStarting = false;
-        isFull = isQueueFull();
+        updateFullness();
     }
 
     private void scheduleCheck() {

@@ -47,6 +47,9 @@ public final class UpdateAdmission {
     /** The arbiter is otherwise idle, and an entry node that gives up on it admits without knowing the load. */
     private static final long ARBITER_SILENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
+    /** How long the arbiter's queue counts as full after its reply: a fraction of the time for which it holds requests. */
+    private static final long ARBITER_FULL_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+
     private final Environment environment;
     private final EventLoop loop;
     private final Transport transport;
@@ -62,6 +65,8 @@ public final class UpdateAdmission {
     /** As the arbiter, oldest first. */
     private final LinkedHashMap<Long, AdmissionQueue.Ticket> sharedTickets = new LinkedHashMap<>();
 
+    private volatile long arbiterFullEndNanos;
+
     public UpdateAdmission(
             Environment environment, Transport transport, ClusterView view, PeerMonitor peers, RelaySelector relays) {
         this.environment = environment;
@@ -70,6 +75,7 @@ public final class UpdateAdmission {
         this.peers = peers;
         this.relays = relays;
         loop = environment.loop();
+        arbiterFullEndNanos = loop.getNanoTime();
         localQueue = new AdmissionQueue(
                 loop,
                 () -> Math.clamp(
@@ -94,6 +100,7 @@ public final class UpdateAdmission {
         });
         transport.register(PermitReply.class, (nodeId, reply) -> {
             peers.recordMessage(nodeId);
+            arbiterFullEndNanos = loop.getNanoTime() + (reply.isFull() ? ARBITER_FULL_NANOS : 0);
             RemotePermit permit = unansweredPermits.remove(reply.permitId());
             if (permit != null) {
                 permit.grant = reply.grant() == null ? permit.grant : reply.grant();
@@ -102,9 +109,11 @@ public final class UpdateAdmission {
         });
     }
 
-    /** Returns whether a further update would most likely be refused. Any thread may call it. */
-    public boolean isFull() {
-        return localQueue.isFull();
+    /** Returns whether to refuse an update that has waited {@code waitedNanos} to be parsed. Any thread may call it. */
+    public boolean refusesUnparsed(long waitedNanos) {
+        return localQueue.isFull()
+                || loop.getNanoTime() - arbiterFullEndNanos < 0
+                || waitedNanos > AdmissionQueue.MAX_WAIT_NANOS;
     }
 
     /** Calls {@code callback} once, with null for a refusal. The holder of a permit releases it. */
@@ -145,7 +154,10 @@ public final class UpdateAdmission {
                             permit -> transport.send(
                                     nodeId,
                                     Lane.INTERACTIVE,
-                                    new PermitReply(request.permitId(), permit == null ? null : permit.getGrant()))));
+                                    new PermitReply(
+                                            request.permitId(),
+                                            permit == null ? null : permit.getGrant(),
+                                            sharedQueue.isFull()))));
         }
     }
 

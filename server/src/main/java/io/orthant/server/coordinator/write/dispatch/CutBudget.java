@@ -1,5 +1,7 @@
 package io.orthant.server.coordinator.write.dispatch;
 
+import org.jspecify.annotations.Nullable;
+
 /**
  * Bounds the memory of the pieces that batches are cut into. Each piece repeats the tag names, so together they can be many times
  * as large as their batch. Any thread may call it.
@@ -24,6 +26,16 @@ final class CutBudget {
         long byteCount = pieceBytes[0];
         while (pieceCount < pieceBytes.length && byteCount + pieceBytes[pieceCount] <= allowedBytes) {
             byteCount += pieceBytes[pieceCount++];
+        }
+        reservedBytes += byteCount;
+        return new Reservation(pieceCount, byteCount);
+    }
+
+    /** Reserves for the worst case, in which each piece is as large as the batch. That saves measuring them. Returns null if it does not fit. */
+    synchronized @Nullable Reservation tryReserveCopies(int pieceCount, int batchBytes) {
+        long byteCount = (long) pieceCount * batchBytes;
+        if (byteCount > limitBytes - reservedBytes) {
+            return null;
         }
         reservedBytes += byteCount;
         return new Reservation(pieceCount, byteCount);

@@ -215,7 +215,10 @@ public final class WriteDispatcher {
         byte[] batch = part.operation.findBatch();
         CutBudget.Reservation reservation = batch == null
                 ? new CutBudget.Reservation(rangeFirstIds.length, 0)
-                : cutBudget.reservePieces(UpdateBatch.wrap(batch).measureParts(rangeFirstIds), batch.length);
+                : Objects.requireNonNullElseGet(
+                        cutBudget.tryReserveCopies(rangeFirstIds.length, batch.length),
+                        () -> cutBudget.reservePieces(
+                                UpdateBatch.wrap(batch).measureParts(rangeFirstIds), batch.length));
         long[] firstIds = Arrays.copyOf(rangeFirstIds, Math.min(rangeFirstIds.length, reservation.pieceCount() + 1));
         @Nullable Operation[] operations = part.cutOperation(firstIds);
         loopExecutor.execute(() -> {

@@ -66,8 +66,11 @@ public final class WriteMessages {
     /** Asks the arbiter to admit an update that affects {@code intervals}. {@code permitId} is random. */
     public record PermitRequest(long permitId, List<IdInterval> intervals, long cost, long timeoutNanos) {}
 
-    /** @param grant null for a refusal */
-    public record PermitReply(long permitId, @Nullable Grant grant) {}
+    /**
+     * @param grant null for a refusal
+     * @param isFull whether the arbiter would most likely refuse any update now
+     */
+    public record PermitReply(long permitId, @Nullable Grant grant, boolean isFull) {}
 
     /**
      * The admission of an update.
