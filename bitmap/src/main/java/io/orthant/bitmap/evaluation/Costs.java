@@ -43,6 +43,17 @@ final class Costs {
     /** Finding one member of a tile, and hashing its ID. */
     static final long SAMPLE_ROW = 8;
 
+    /** Comparing the values of one tile of a tag, apart from reading them. */
+    static final long VALUE_TILE = 1_000;
+
+    static final long VALUE_BYTES_PER_NANO = 20;
+
+    /** Finding the value of one row in a tag. */
+    static final long VALUE_PROBE = 30;
+
+    /** Adding one tile of a bitset to the sums of its rows, or clearing and comparing those. */
+    static final long SUM_TILE = 6_000;
+
     /** Setting or testing the bit of one listed row. */
     static final long VALUE = 1;
 

@@ -113,7 +113,7 @@ final class TermCompiler {
                 case Expression.All _ when !isExcluded -> {}
                 case Expression.And and
                 when !isExcluded -> and.operands().forEach(operand -> addFactor(operand, false));
-                case Expression.Comparison _ -> throw new IllegalArgumentException("comparisons are not supported");
+                case Expression.Comparison comparison -> addCondition(new ComparisonCondition(comparison), isExcluded);
                 default -> {
                     if (isExcluded) {
                         excluded.add(expression);

@@ -49,20 +49,7 @@ public final class ExpressionParser {
      * @throws ExpressionException if it is malformed or past a limit
      */
     public static Expression parse(String text) {
-        Expression expression = parseWithComparisons(text);
-        if (hasComparison(expression)) {
-            throw new ExpressionException("comparisons are not supported yet", text, 0, false);
-        }
-        return expression;
-    }
-
-    static Expression parseWithComparisons(String text) {
         return new ExpressionParser(text, false).parseExpression();
-    }
-
-    private static boolean hasComparison(Expression expression) {
-        return expression instanceof Expression.Comparison
-                || expression.getChildren().stream().anyMatch(ExpressionParser::hasComparison);
     }
 
     /** Parses a tag or a {@code SUM(...)}, and throws like {@link #parse}. */

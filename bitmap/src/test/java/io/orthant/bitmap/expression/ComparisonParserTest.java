@@ -31,8 +31,7 @@ class ComparisonParserTest {
             sum > 0.0000001 | sum | GREATER          | 0.0000001
             """)
     void readsComparison(String text, String tag, Operator operator, BigDecimal constant) {
-        assertThat(ExpressionParser.parseWithComparisons(text))
-                .isEqualTo(new Comparison(Quantity.ofTag(tag), operator, constant));
+        assertThat(ExpressionParser.parse(text)).isEqualTo(new Comparison(Quantity.ofTag(tag), operator, constant));
     }
 
     @Test
@@ -41,7 +40,7 @@ class ComparisonParserTest {
                 List.of(new Tag("a"), new Expression.Pattern("b"), new Expression.TagRange("c1", "c9"), new Tag("a")),
                 true);
 
-        Expression expression = ExpressionParser.parseWithComparisons("NOT sum (a, b*, c1 TO c9, a)==3 OR x");
+        Expression expression = ExpressionParser.parse("NOT sum (a, b*, c1 TO c9, a)==3 OR x");
 
         assertThat(expression)
                 .isEqualTo(new Expression.Or(List.of(
@@ -71,7 +70,7 @@ class ComparisonParserTest {
             ANY(a* > 1)       | 8  | only a tag or SUM(...)
             """)
     void reportsPositionOfError(String text, int position, String problem) {
-        assertThatThrownBy(() -> ExpressionParser.parseWithComparisons(text))
+        assertThatThrownBy(() -> ExpressionParser.parse(text))
                 .hasMessageStartingWith("position " + position + ":")
                 .hasMessageContaining(problem);
     }
@@ -81,8 +80,7 @@ class ComparisonParserTest {
         SplittableRandom random = new SplittableRandom(1);
         for (int iteration = 0; iteration < 20_000; iteration++) {
             Expression expression = createExpression(random, 3);
-            assertThat(ExpressionParser.parseWithComparisons(format(expression)))
-                    .isEqualTo(expression);
+            assertThat(ExpressionParser.parse(format(expression))).isEqualTo(expression);
         }
     }
 

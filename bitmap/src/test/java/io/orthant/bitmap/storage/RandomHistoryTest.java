@@ -2,23 +2,31 @@ package io.orthant.bitmap.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.orthant.bitmap.Decimals;
 import io.orthant.bitmap.IdInterval;
+import io.orthant.bitmap.evaluation.Aggregation;
 import io.orthant.bitmap.evaluation.Evaluator;
 import io.orthant.bitmap.evaluation.Plan;
 import io.orthant.bitmap.evaluation.Selection;
 import io.orthant.bitmap.evaluation.TagCounts;
 import io.orthant.bitmap.expression.Expression;
+import io.orthant.bitmap.expression.Operator;
+import io.orthant.bitmap.expression.Quantity;
 import io.orthant.bitmap.ids.IdSet;
 import io.orthant.bitmap.ids.IdSets;
+import io.orthant.bitmap.ids.IdValues;
 import io.orthant.bitmap.ids.UpdateBatch;
 import io.orthant.bitmap.ids.UpdateBatch.Kind;
 import io.orthant.bitmap.memory.NativeHeap;
 import io.orthant.bitmap.segment.SegmentSource;
+import io.orthant.bitmap.values.Totals;
 import java.io.IOException;
+import java.math.BigDecimal;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -58,6 +66,7 @@ class RandomHistoryTest {
     private NativeHeap heap;
     private SplittableRandom random;
     private boolean isCompact;
+    private boolean hasValues;
     private long[] chunks;
     private RangeStore store;
     private ReferenceModel model;
@@ -69,6 +78,7 @@ class RandomHistoryTest {
         random = new SplittableRandom(seed);
         heap = new NativeHeap(random.nextBoolean() ? 0 : Long.MAX_VALUE);
         isCompact = random.nextBoolean();
+        hasValues = random.nextInt(3) == 0;
         chunks = random.ints(1 + random.nextInt(4), 0, isCompact ? 5 : CHUNKS.length)
                 .mapToLong(index -> CHUNKS[index])
                 .toArray();
@@ -116,7 +126,12 @@ class RandomHistoryTest {
 
     private void applyBatch() {
         UpdateBatch.Builder batch = new UpdateBatch.Builder();
+        int overflowCount = 0;
         for (int index = random.nextInt(6); index >= 0; index--) {
+            if (hasValues && random.nextInt(4) == 0) {
+                overflowCount += appendValues(batch);
+                continue;
+            }
             Kind kind = switch (random.nextInt(50)) {
                 case 0 -> Kind.CLEAR;
                 case 1 -> Kind.DROP;
@@ -135,6 +150,26 @@ class RandomHistoryTest {
             }
         }
         store.apply(batch.build());
+        assertThat(UserValues.takeOverflows(store).getPairCount()).isEqualTo(overflowCount);
+    }
+
+    /** Returns the number of overflows. The first three tags get values, and only the third the largest. */
+    private int appendValues(UpdateBatch.Builder batch) {
+        int tagIndex = random.nextInt(3);
+        String tag = TAGS.get(tagIndex);
+        Kind kind = random.nextBoolean() ? Kind.PUT : Kind.INCREMENT;
+        IdSet ids = IdSet.of(generateIds(tag));
+        int count = (int) ids.getCardinality();
+        LongStream values = switch (random.nextInt(3 + tagIndex / 2)) {
+            case 0 -> LongStream.generate(() -> Decimals.ONE).limit(count);
+            case 1 -> random.longs(count, -3, 4).map(value -> value * Decimals.ONE);
+            case 2 -> random.longs(count, 0, 500).map(cents -> cents * Decimals.getUnit(2));
+            default -> random.longs(count, 0, Decimals.MAX_VALUE);
+        };
+        IdValues pairs = new IdValues(ids, values.toArray());
+        batch.appendValues(kind, tag, pairs);
+        model.addSecondsByTag.put(tag, clockSeconds);
+        return model.applyValues(kind, tag, pairs);
     }
 
     /** Half of the tags stay sparse. Values often come from a small pool, so that updates meet each other. */
@@ -221,6 +256,7 @@ class RandomHistoryTest {
         String tag = pick(TAGS);
         Expression expression = generateExpression(2);
         model.tags.put(tag, model.evaluate(expression));
+        model.valuesByTag.remove(tag);
         model.addSecondsByTag.put(tag, clockSeconds);
         assertThat(store.saveTag(tag, Plan.compile(expression)))
                 .isEqualTo(model.getMembers(tag).getLongCardinality());
@@ -240,7 +276,22 @@ class RandomHistoryTest {
                 assertThat(version.createTagReader(Integer.MAX_VALUE, Integer.MAX_VALUE)
                                 .apply(TagKey.of(tag)))
                         .isEqualTo(IdSet.of(members));
-                Stores.apply(rebuilt, Kind.ADD, tag, members);
+                if (expected.valuesByTag.containsKey(tag)) {
+                    long[] values = Arrays.stream(members)
+                            .map(userId -> expected.getValue(tag, userId))
+                            .toArray();
+                    try (TagView view = new TagView()) {
+                        view.open(version, TagKey.of(tag));
+                        assertThat(UserValues.readValues(version, view, IdSet.of(members))
+                                        .getValues())
+                                .isEqualTo(values);
+                    }
+                    rebuilt.apply(new UpdateBatch.Builder()
+                            .appendValues(Kind.PUT, tag, new IdValues(IdSet.of(members), values))
+                            .build());
+                } else {
+                    Stores.apply(rebuilt, Kind.ADD, tag, members);
+                }
                 assertThat(version.getIdleSeconds(TagKey.of(tag), 1000 * clockSeconds))
                         .isEqualTo(clockSeconds - expected.addSecondsByTag.get(tag));
             }
@@ -293,6 +344,19 @@ class RandomHistoryTest {
                         .toArray());
 
         long[] ids = result.toArray();
+        if (hasValues && random.nextInt(4) == 0) {
+            Quantity quantity = generateQuantity();
+            Map<Long, BigDecimal> numbers = expected.computeNumbers(quantity);
+            Totals totals = Arrays.stream(ids)
+                    .filter(userId -> quantity.isSum() || numbers.containsKey(userId))
+                    .mapToObj(userId -> Totals.ofValue(numbers.getOrDefault(userId, BigDecimal.ZERO)))
+                    .reduce(Totals.EMPTY, Totals::add);
+            assertThat(Aggregation.startTotals(quantity, plans.getLast(), version, interval)
+                            .finish())
+                    .usingRecursiveComparison()
+                    .withComparatorForType(BigDecimal::compareTo, BigDecimal.class)
+                    .isEqualTo(totals);
+        }
         int limit = 1 + random.nextInt(ids.length + 2);
         Selection selection = evaluator.select(plans.getLast(), version, interval, limit, Integer.MAX_VALUE);
         assertThat(selection.ids()).isEqualTo(IdSet.of(Arrays.copyOf(ids, Math.min(limit, ids.length))));
@@ -308,7 +372,20 @@ class RandomHistoryTest {
         return new IdInterval(bounds[0], bounds[1] - random.nextInt(2));
     }
 
+    private Quantity generateQuantity() {
+        String tag = TAGS.get(random.nextInt(5));
+        return random.nextBoolean()
+                ? Quantity.ofTag(tag)
+                : new Quantity(List.of(new Expression.Tag(tag), new Expression.Pattern(pick(PREFIXES))), true);
+    }
+
     private Expression generateExpression(int depth) {
+        if (hasValues && random.nextInt(30) == 0) {
+            return new Expression.Comparison(
+                    generateQuantity(),
+                    pick(List.of(Operator.values())),
+                    BigDecimal.valueOf(random.nextInt(-2, 7) / 2.0));
+        }
         return switch (depth == 0 ? 0 : random.nextInt(10)) {
             case 0 -> random.nextInt(20) == 0 ? new Expression.All() : new Expression.Tag(pick(TAGS));
             case 1, 2 -> new Expression.Not(generateExpression(depth - 1));

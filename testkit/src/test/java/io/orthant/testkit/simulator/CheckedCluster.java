@@ -90,10 +90,14 @@ final class CheckedCluster {
         cluster.checkReplicas();
     }
 
-    /** Checks the members of each tag of {@code producer}. */
+    /** Checks the members of each tag of {@code producer}, and which of them have a value below or up to 1. */
     void checkMembers(int producer) {
         ReadOptions options = new ReadOptions(IdInterval.ALL, true, REQUEST_TIMEOUT.toMillis());
-        for (ModelExpression tag : ModelReader.listTags(producer)) {
+        List<ModelExpression> tags = new ArrayList<>(ModelReader.listTags(producer));
+        for (int tag = 0; tag < Users.TAGS_PER_PRODUCER; tag++) {
+            tags.add(ModelExpression.ofComparison(producer, tag, random.nextInt(2, 4)));
+        }
+        for (ModelExpression tag : tags) {
             SimulatedNode node = cluster.drawNode(random);
             requireSuccess(repeatAttempt(() -> reader.sendUsers(node, tag, options, 1000)), "listing users", node);
         }

@@ -2,6 +2,7 @@ package io.orthant.testkit.simulator;
 
 import java.util.List;
 import java.util.function.IntBinaryOperator;
+import java.util.function.IntPredicate;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 
@@ -19,10 +20,41 @@ record ModelExpression(String text, Meaning meaning) {
                 Users.getTagName(owner, tag), (producer, state) -> producer == owner ? state.getMembers(tag) : 0);
     }
 
+    /** Selects the members whose value is below {@code halves / 2}. */
+    static ModelExpression ofComparison(int owner, int tag, int halves) {
+        return new ModelExpression(
+                Users.getTagName(owner, tag) + " < " + halves / 2.0,
+                (producer, state) -> producer == owner
+                        ? state.getMembers(tag) & selectUsers(user -> state.getHalves(tag, user) < halves)
+                        : 0);
+    }
+
+    /** {@code halves} must be positive, so that the sum selects no user of another producer. */
+    private static ModelExpression ofSum(int owner, int first, int second, int halves) {
+        return new ModelExpression(
+                "SUM(" + Users.getTagName(owner, first) + ", " + Users.getTagName(owner, second) + ") >= "
+                        + halves / 2.0,
+                (producer, state) -> producer == owner
+                        ? selectUsers(user -> state.getHalves(first, user) + state.getHalves(second, user) >= halves)
+                        : 0);
+    }
+
+    private static int selectUsers(IntPredicate filter) {
+        return IntStream.range(0, Users.USERS_PER_CELL)
+                .filter(filter)
+                .map(user -> 1 << user)
+                .sum();
+    }
+
     /** Returns a random expression over the tags of {@code owner}, which selects only that producer's users. */
     static ModelExpression drawOverTags(RandomGenerator random, int owner, int depth) {
         if (depth == 0) {
-            return ofTag(owner, random.nextInt(Users.TAGS_PER_PRODUCER));
+            int tag = random.nextInt(Users.TAGS_PER_PRODUCER);
+            return switch (random.nextInt(8)) {
+                case 0, 1 -> ofComparison(owner, tag, random.nextInt(-2, 7));
+                case 2 -> ofSum(owner, tag, random.nextInt(Users.TAGS_PER_PRODUCER), random.nextInt(1, 9));
+                default -> ofTag(owner, tag);
+            };
         }
         return drawOverTags(random, owner, depth - 1)
                 .combineOperands(random, drawOverTags(random, owner, random.nextInt(depth)));

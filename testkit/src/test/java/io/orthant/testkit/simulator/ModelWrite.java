@@ -1,8 +1,10 @@
 package io.orthant.testkit.simulator;
 
+import io.orthant.bitmap.Decimals;
 import io.orthant.bitmap.IdInterval;
 import io.orthant.bitmap.expression.TagSet;
 import io.orthant.bitmap.ids.IdSet;
+import io.orthant.bitmap.ids.IdValues;
 import io.orthant.bitmap.ids.UpdateBatch;
 import io.orthant.bitmap.ids.UpdateBatch.Kind;
 import io.orthant.server.coordinator.write.protocol.WriteOptions;
@@ -14,6 +16,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** A write request of one producer: how to send it, and what it does to a cell. */
@@ -42,11 +45,12 @@ record ModelWrite(
             case 6 -> createIdleDrop(producer, tag, random.nextBoolean());
             case 1, 5 -> drawDeletion(random, producer);
             case 2, 3, 4 -> drawSave(random, producer, tag);
-            default -> drawUpdate(random, producer, maxFillerCount);
+            default -> drawUpdate(random, producer, maxFillerCount, true);
         };
     }
 
-    static ModelWrite drawUpdate(RandomGenerator random, int producer, int maxFillerCount) {
+    /** Only a request with a producer ID {@code allowsIncrements}. */
+    static ModelWrite drawUpdate(RandomGenerator random, int producer, int maxFillerCount, boolean allowsIncrements) {
         List<Step> steps = new ArrayList<>();
         long chunkMask = random.nextInt(3) == 0 ? 0xFFL << (8 * random.nextInt(Users.CHUNK_COUNT)) : -1L;
         for (int i = random.nextInt(1, 5); i > 0; i--) {
@@ -60,7 +64,12 @@ record ModelWrite(
             // Only logs of disk format version 1 hold a CLEAR, so it never meets a concurrent staged operation.
             Kind kind = producer != Users.SHARED_PRODUCER && random.nextInt(30) == 0
                     ? Kind.CLEAR
-                    : random.nextBoolean() ? Kind.ADD : Kind.REMOVE;
+                    : switch (random.nextInt(12)) {
+                        case 0, 1 -> Kind.PUT;
+                        case 2, 3 -> allowsIncrements ? Kind.INCREMENT : Kind.PUT;
+                        case 4 -> random.nextInt(4) == 0 ? Kind.UNASSIGN : Kind.ASSIGN;
+                        default -> random.nextBoolean() ? Kind.ADD : Kind.REMOVE;
+                    };
             steps.add(new Step(
                     kind,
                     random.nextInt(Users.TAGS_PER_PRODUCER),
@@ -77,18 +86,48 @@ record ModelWrite(
         public String toString() {
             return kind + " " + (char) ('a' + tag) + " " + Long.toHexString(users);
         }
+
+        /** Returns the value of a put or an increment for a cell's user, from -1 to 3 in halves. It depends on {@link #users}. */
+        int getHalves(int user) {
+            return (int) (Long.remainderUnsigned(users, 1009) * (user + 1) % 9) - 2;
+        }
+
+        void appendTo(UpdateBatch.Builder batch, int producer) {
+            long[] userIds = Users.toUserIds(producer, users);
+            String name = kind.deletesUsers() ? UpdateBatch.NO_TAG : Users.getTagName(producer, tag);
+            if (kind.hasValues()) {
+                long[] values = IntStream.range(0, Long.SIZE)
+                        .filter(bit -> (users >>> bit & 1) != 0)
+                        .mapToLong(bit -> getHalves(bit % Users.USERS_PER_CELL) * Decimals.ONE / 2)
+                        .toArray();
+                batch.appendValues(kind, name, IdValues.ofIntegers(userIds, values, false));
+            } else if (kind.hasPrefix()) {
+                batch.appendAssignment(
+                        Users.getTagPrefix(producer), kind == Kind.ASSIGN ? name : null, IdSet.of(userIds));
+            } else {
+                batch.append(kind, name, IdSet.of(userIds));
+            }
+        }
+
+        CellState applyTo(int chunk, CellState state) {
+            int cellUsers = getUsers(users, chunk);
+            return switch (kind) {
+                case ADD -> state.addUsers(tag, cellUsers);
+                case REMOVE -> state.removeUsers(tag, cellUsers);
+                case PUT -> state.putValues(tag, cellUsers, (user, _) -> getHalves(user));
+                case INCREMENT -> state.putValues(tag, cellUsers, (user, halves) -> halves + getHalves(user));
+                case ASSIGN -> state.removeFromOtherTags(tag, cellUsers).addUsers(tag, cellUsers);
+                case UNASSIGN -> state.removeFromOtherTags(-1, cellUsers);
+                case DELETE_USERS -> state.deleteUsers(cellUsers);
+                case SUPPRESS_USERS -> state.suppressUsers(cellUsers);
+                default -> state.withMembers(tag, 0);
+            };
+        }
     }
 
     static ModelWrite createUpdate(int producer, List<Step> steps, long[] fillerIds) {
         UpdateBatch.Builder builder = new UpdateBatch.Builder();
-        for (Step step : steps) {
-            builder.append(
-                    step.kind,
-                    step.kind == Kind.DELETE_USERS || step.kind == Kind.SUPPRESS_USERS
-                            ? UpdateBatch.NO_TAG
-                            : Users.getTagName(producer, step.tag),
-                    IdSet.of(Users.toUserIds(producer, step.users)));
-        }
+        steps.forEach(step -> step.appendTo(builder, producer));
         if (fillerIds.length > 0) {
             builder.append(Kind.REMOVE, "filler", fillerIds, fillerIds.length);
         }
@@ -96,13 +135,7 @@ record ModelWrite(
         Effect effect = (chunk, state) -> {
             CellState result = state;
             for (Step step : steps) {
-                result = switch (step.kind) {
-                    case ADD -> result.addUsers(step.tag, getUsers(step.users, chunk));
-                    case REMOVE -> result.removeUsers(step.tag, getUsers(step.users, chunk));
-                    case DELETE_USERS -> result.deleteUsers(getUsers(step.users, chunk));
-                    case SUPPRESS_USERS -> result.suppressUsers(getUsers(step.users, chunk));
-                    default -> result.withMembers(step.tag, 0);
-                };
+                result = step.applyTo(chunk, result);
             }
             return result;
         };
@@ -146,13 +179,14 @@ record ModelWrite(
     static ModelWrite drawReplacement(RandomGenerator random, int producer, int tag) {
         String name = Users.getTagName(producer, tag);
         long users = random.nextLong() >>> (8 * random.nextInt(3)) | 1;
-        UpdateBatch batch = new UpdateBatch.Builder()
-                .append(Kind.ADD, name, IdSet.of(Users.toUserIds(producer, users)))
-                .build();
+        Step input = new Step(random.nextBoolean() ? Kind.ADD : Kind.PUT, tag, users);
+        UpdateBatch.Builder builder = new UpdateBatch.Builder();
+        input.appendTo(builder, producer);
+        UpdateBatch batch = builder.build();
         return new ModelWrite(
-                "replace " + name + " " + Long.toHexString(users),
+                "replace " + name + " by " + input,
                 (core, options) -> replaceTag(core, name, batch, options),
-                (chunk, state) -> state.withMembers(tag, 0).addUsers(tag, getUsers(users, chunk)),
+                (chunk, state) -> input.applyTo(chunk, state.withMembers(tag, 0)),
                 null,
                 new TagChange(tag, List.of(), true));
     }

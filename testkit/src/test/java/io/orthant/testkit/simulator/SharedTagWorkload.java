@@ -245,7 +245,7 @@ final class SharedTagWorkload {
         }
         ModelWrite update = random.nextInt(5) == 0
                 ? ModelWrite.drawDeletion(random, Users.SHARED_PRODUCER)
-                : ModelWrite.drawUpdate(random, Users.SHARED_PRODUCER, 1);
+                : ModelWrite.drawUpdate(random, Users.SHARED_PRODUCER, 1, true);
         model.beginUpdate(update);
         pendingWriteCount++;
         sendUpdateAttempts(update, ++lastUpdateSequence);

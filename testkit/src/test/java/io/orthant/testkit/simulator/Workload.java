@@ -137,7 +137,7 @@ final class Workload {
         }
         boolean isAnonymous = producer == 0 && client.allowsAnonymousWrite() && random.nextBoolean();
         ModelWrite write = isAnonymous
-                ? ModelWrite.drawUpdate(random, producer, maxFillerCount)
+                ? ModelWrite.drawUpdate(random, producer, maxFillerCount, false)
                 : ModelWrite.drawWrite(random, producer, maxFillerCount);
         sendAttempt(producer, client.beginRequest(write, isAnonymous), isAnonymous);
     }
