@@ -91,7 +91,8 @@ public final class Placement {
         membership = new Membership(environment, transport, replicas, directory, store, options.seedAddresses());
         monitor = new ReplicaMonitor(environment, replicas, directory, membership);
         ClusterRoles roles = new ClusterRoles(directory);
-        sync = new DirectorySync(environment, transport, directory, roles, membership, monitor::reportLedRanges);
+        sync = new DirectorySync(
+                environment, transport, directory, roles, membership, monitor::reportLedRanges, replicas::getHealth);
         surveyor = new RangeSurveyor(environment, transport, directory, roles, sync);
         linkSurveyor = new LinkSurveyor(environment, transport);
         view = new DirectoryView(

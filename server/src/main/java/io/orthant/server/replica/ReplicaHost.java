@@ -32,6 +32,7 @@ import io.orthant.server.replica.protocol.ReplicaMessages.TagClaimRequest;
 import io.orthant.server.replica.protocol.ReplicaMessages.VoterReport;
 import io.orthant.server.replica.range.LocalReplica;
 import io.orthant.server.replica.range.LogRecords.ReplicaImage;
+import io.orthant.server.replica.range.NodeHealth;
 import io.orthant.server.replica.range.RangeDescriptor;
 import io.orthant.server.replica.range.RangeImage;
 import io.orthant.server.replica.range.ReplicaTicks;
@@ -46,6 +47,7 @@ import io.orthant.server.replica.store.SegmentFiles;
 import io.orthant.server.replica.store.StoreLoader;
 import io.orthant.server.replica.store.StoredNode;
 import io.orthant.server.replica.store.StoredReplica;
+import io.orthant.server.replica.voters.DegradedNodeHandler;
 import io.orthant.server.replica.voters.SilentVoterHandler;
 import io.orthant.server.replica.voters.VoterReporter;
 import io.orthant.server.replica.voters.WitnessNotifier;
@@ -95,6 +97,7 @@ public final class ReplicaHost implements ReplicaRegistry {
     private final WitnessNotifier witnessNotifier;
     private final VoterReporter voterReporter;
     private final SilentVoterHandler silentVoterHandler;
+    private final DegradedNodeHandler degradedNodeHandler;
     private final NavigableMap<Long, Replica> replicas = new TreeMap<>();
     private final List<Consumer<LocalReplica>> changeListeners = new ArrayList<>();
     private final List<Runnable> handlerRegistrations = new ArrayList<>();
@@ -131,6 +134,7 @@ public final class ReplicaHost implements ReplicaRegistry {
         removalChecker = new RemovalChecker(this);
         witnessNotifier = new WitnessNotifier(this, replicas.values(), () -> clusterNodeIds.get());
         voterReporter = new VoterReporter(this, () -> clusterNodeIds.get());
+        degradedNodeHandler = new DegradedNodeHandler(this);
         silentVoterHandler = new SilentVoterHandler(this, replicas.values());
     }
 
@@ -301,6 +305,12 @@ public final class ReplicaHost implements ReplicaRegistry {
     @Override
     public boolean isWarmingUp() {
         return isWarmingUp;
+    }
+
+    @Override
+    public NodeHealth getHealth() {
+        return new NodeHealth(
+                degradedNodeHandler.isDegraded(), memory.getDiskSpace().getLevel());
     }
 
     /** The replicas vote and replicate during the warm-up, but followers evaluate no query. */
@@ -504,6 +514,7 @@ public final class ReplicaHost implements ReplicaRegistry {
 
     private void startReplicas() {
         isStarted = true;
+        segmentFiles.setLogReserveBytes(memory.getDiskSpace().getLogReserveBytes());
         metrics = new ReplicaMetrics(environment.metrics());
         for (Replica replica : List.copyOf(replicas.values())) {
             if (!isFrozen()
@@ -571,7 +582,7 @@ public final class ReplicaHost implements ReplicaRegistry {
         tickTasks.forEach(Runnable::run);
         if (tickCount++ % ReplicaTicks.TICKS_PER_SECOND == 0) {
             tickScheduler.setClusterSize(clusterNodeIds.get().size());
-            memory.checkFreeDiskSpace(environment);
+            memory.getDiskSpace().startCheck(environment);
             Objects.requireNonNull(metrics).update(replicas.values(), getStore(), memory);
         }
     }

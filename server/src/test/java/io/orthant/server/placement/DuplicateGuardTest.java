@@ -16,6 +16,7 @@ import io.orthant.server.placement.directory.DirectoryStore;
 import io.orthant.server.placement.membership.DuplicateGuard;
 import io.orthant.server.placement.membership.Membership;
 import io.orthant.server.replica.ReplicaHost;
+import io.orthant.server.replica.range.NodeHealth;
 import io.orthant.server.runtime.Environment;
 import io.orthant.server.simulated.SimulatedProcess;
 import io.orthant.server.simulated.Simulation;
@@ -105,7 +106,15 @@ class DuplicateGuardTest {
                 directory,
                 new DirectoryStore(environment, directory),
                 List.of());
-        new DirectorySync(environment, transport, directory, new ClusterRoles(directory), membership, List::of).start();
+        new DirectorySync(
+                        environment,
+                        transport,
+                        directory,
+                        new ClusterRoles(directory),
+                        membership,
+                        List::of,
+                        () -> NodeHealth.HEALTHY)
+                .start();
         mergeRecord(OTHER_ADDRESS, 5);
         directory.refreshOwnRecord();
         transport.send("n0", Lane.INTERACTIVE, new DirectoryRequest(Cursor.NONE, 0));

@@ -8,6 +8,7 @@ import io.orthant.bitmap.ids.IdSet;
 import io.orthant.bitmap.ids.UpdateBatch;
 import io.orthant.server.placement.cluster.PlacementMessages.SplitDirective;
 import io.orthant.server.replica.protocol.ReplicaMessages.LimitReport;
+import io.orthant.server.replica.range.DiskLevel;
 import io.orthant.server.replica.range.LocalReplica;
 import io.orthant.server.replica.range.Operation;
 import io.orthant.server.replica.range.Write;
@@ -98,7 +99,7 @@ class PendingSplitTest {
         String leaderNodeId =
                 Objects.requireNonNull(cluster.listRanges().getFirst().leaderNodeId());
         PlacementCluster.TestNode follower = cluster.getNode(leaderNodeId.equals("n1") ? "n2" : "n1");
-        LimitReport report = new LimitReport(false, 200, Long.MAX_VALUE, Long.MAX_VALUE, 1, null, false);
+        LimitReport report = new LimitReport(DiskLevel.AMPLE, 200, Long.MAX_VALUE, Long.MAX_VALUE, 1, null, false);
         long endNanos = cluster.simulation.getNanoTime() + duration.toNanos();
         follower.process().getEnvironment().loop().repeat(Duration.ofMillis(100).toNanos(), () -> {
             if (cluster.simulation.getNanoTime() < endNanos) {

@@ -14,6 +14,7 @@ import io.orthant.server.placement.cluster.PlacementMessages.NodeReport;
 import io.orthant.server.placement.cluster.PlacementMessages.ReportReply;
 import io.orthant.server.placement.cluster.Release;
 import io.orthant.server.placement.membership.DuplicateMarker;
+import io.orthant.server.replica.range.NodeHealth;
 import io.orthant.server.simulated.SimulatedDisk;
 import io.orthant.server.simulated.SimulatedNetwork;
 import io.orthant.server.simulated.SimulatedNetwork.Interceptor;
@@ -108,6 +109,7 @@ class RemovedDiskTest {
                                 createNode("new", report.node().diskId()),
                                 report.bootId(),
                                 report.wasListed(),
+                                report.health(),
                                 report.ranges(),
                                 report.request(),
                                 report.sendNanos())
@@ -162,8 +164,8 @@ class RemovedDiskTest {
     void newNodeKeepsRunningIfItResumesBetweenTwoReportsOfTheRemovedDisk() {
         SimulatedNetwork network = cluster.simulation.getNetwork();
         NodeInfo removedNode = createNode("old", getListedNode().diskId());
-        NodeReport removedReport =
-                new NodeReport(removedNode, 1, true, List.of(), new DirectoryRequest(Cursor.NONE, 0), 0);
+        NodeReport removedReport = new NodeReport(
+                removedNode, 1, true, NodeHealth.HEALTHY, List.of(), new DirectoryRequest(Cursor.NONE, 0), 0);
         removeNodeAndReuseId();
         cluster.runFor(5);
         network.isolateNode("n3");

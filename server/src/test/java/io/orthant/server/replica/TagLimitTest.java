@@ -8,6 +8,7 @@ import io.orthant.bitmap.ids.UpdateBatch;
 import io.orthant.bitmap.ids.UpdateBatch.Kind;
 import io.orthant.bitmap.rows.RowDictionary;
 import io.orthant.server.replica.protocol.ReplicaMessages.LimitReport;
+import io.orthant.server.replica.range.DiskLevel;
 import io.orthant.server.replica.range.Operation;
 import io.orthant.server.replica.range.Outcome;
 import io.orthant.server.replica.range.RestoreStep;
@@ -97,7 +98,7 @@ class TagLimitTest extends AdmissionFixture {
         simulation.runFor(Duration.ofSeconds(1));
 
         // Space for about 230 masks, and for no new tag.
-        LimitReport report = new LimitReport(false, 0, 0, 75_000, 1, null, false);
+        LimitReport report = new LimitReport(DiskLevel.AMPLE, 0, 0, 75_000, 1, null, false);
         processes.get("n3").getTransport().send("n1", Transport.Lane.INTERACTIVE, report);
 
         assertThat(removeUser("zone:", 0, 1_000)).isEqualTo(Outcome.TAG_LIMIT);

@@ -99,9 +99,8 @@ public final class DirectiveExecutor {
         if (replica != null && splittingRangeIds.add(directive.rangeId())) {
             replica.proposeSplit(directive.atId(), outcome -> {
                 splittingRangeIds.remove(directive.rangeId());
-                if (outcome == Outcome.TAG_LIMIT || outcome == Outcome.PRODUCER_LIMIT) {
-                    sync.sendToController(new SplitRefusal(
-                            directive.rangeId(), directive.generation(), outcome == Outcome.TAG_LIMIT));
+                if (outcome == Outcome.PRODUCER_LIMIT) {
+                    sync.sendToController(new SplitRefusal(directive.rangeId(), directive.generation()));
                 }
                 reportOutcome(outcome);
             });

@@ -17,6 +17,7 @@ import io.orthant.server.placement.cluster.Route;
 import io.orthant.server.placement.directory.ClusterRoles;
 import io.orthant.server.placement.directory.Directory;
 import io.orthant.server.placement.membership.Membership;
+import io.orthant.server.replica.range.NodeHealth;
 import io.orthant.server.runtime.Environment;
 import io.orthant.server.transport.Transport;
 import io.orthant.server.transport.Transport.Lane;
@@ -61,6 +62,7 @@ public final class DirectorySync {
     private final Directory directory;
     private final Membership membership;
     private final Supplier<List<RangeReport>> rangeReports;
+    private final Supplier<NodeHealth> health;
     private final DirectoryPuller puller;
     private Cursor controllerCursor = Cursor.NONE;
     private long unansweredPeriodCount;
@@ -80,12 +82,14 @@ public final class DirectorySync {
             Directory directory,
             ClusterRoles roles,
             Membership membership,
-            Supplier<List<RangeReport>> rangeReports) {
+            Supplier<List<RangeReport>> rangeReports,
+            Supplier<NodeHealth> health) {
         this.environment = environment;
         this.transport = transport;
         this.directory = directory;
         this.membership = membership;
         this.rangeReports = rangeReports;
+        this.health = health;
         puller = new DirectoryPuller(environment, transport, directory, roles);
         metadataExpiryNanos = environment.loop().getNanoTime();
     }
@@ -216,6 +220,7 @@ public final class DirectorySync {
                     directory.getSelf(),
                     directory.getBootId(),
                     directory.wasDiskListed(),
+                    health.get(),
                     ranges,
                     new DirectoryRequest(
                             isUsingSource() ? null : controllerCursor,

@@ -3,6 +3,7 @@ package io.orthant.server.placement.cluster;
 import io.orthant.bitmap.IdInterval;
 import io.orthant.client.ErrorCode;
 import io.orthant.server.placement.policy.SplitReason;
+import io.orthant.server.replica.range.NodeHealth;
 import io.orthant.server.transport.Transport.JoinMessage;
 import java.util.List;
 import java.util.Map;
@@ -98,6 +99,7 @@ public final class PlacementMessages {
             NodeInfo node,
             long bootId,
             boolean wasListed,
+            NodeHealth health,
             List<RangeReport> ranges,
             DirectoryRequest request,
             long sendNanos)
@@ -136,8 +138,8 @@ public final class PlacementMessages {
 
     public record SplitDirective(long rangeId, long generation, long atId) implements RelayableMessage {}
 
-    /** Tells the controller that a split exceeds the limit on tag references, or otherwise that on producers. */
-    public record SplitRefusal(long rangeId, long generation, boolean isTagLimit) {}
+    /** Tells the controller that a split exceeds the limit on producers. */
+    public record SplitRefusal(long rangeId, long generation) {}
 
     /** Tells a leader to split its range at a point of its own choice, if there is a useful one. */
     public record FindSplitDirective(long rangeId, long generation, SplitReason reason) implements RelayableMessage {}

@@ -9,8 +9,11 @@ import io.orthant.server.placement.cluster.PlacementMessages.NodeReport;
 import io.orthant.server.placement.directory.Directory;
 import io.orthant.server.placement.directory.MetadataKeys;
 import io.orthant.server.placement.directory.TermVersions;
+import io.orthant.server.placement.policy.ClusterModel;
 import io.orthant.server.placement.policy.NodeFacts;
 import io.orthant.server.placement.policy.NodeFacts.Condition;
+import io.orthant.server.replica.range.DiskLevel;
+import io.orthant.server.replica.range.NodeHealth;
 import io.orthant.server.runtime.Environment;
 import io.orthant.server.transport.Transport;
 import java.util.ArrayList;
@@ -50,6 +53,7 @@ final class NodeTracker {
     private static final class NodeEntry {
         long bootId;
         long lastReportNanos;
+        NodeHealth health = NodeHealth.HEALTHY;
         long leaderBackoffNanos;
         long leaderBackoffEndNanos;
         int failedMoveCount;
@@ -70,6 +74,9 @@ final class NodeTracker {
 
     private final long startNanos;
     private long lastMemberVersion;
+
+    /** Whether enough nodes have ample disk space to hold a range. Otherwise placement ignores disk space. */
+    private boolean hasSpareDisks;
 
     NodeTracker(Environment environment, Transport transport, Directory directory, long term) {
         this.environment = environment;
@@ -116,6 +123,7 @@ final class NodeTracker {
             backOffLeadership(node.nodeId());
         }
         entry.bootId = report.bootId();
+        entry.health = report.health();
         entry.lastReportNanos = environment.loop().getNanoTime();
         NodeInfo current = node.withState(known == null || isBack ? NodeState.UP : known.state());
         if (needsAdmission(node.nodeId())) {
@@ -247,6 +255,12 @@ final class NodeTracker {
             }
         }
         publishNodes(changed);
+        hasSpareDisks = directory.getNodes().stream()
+                        .filter(node -> node.state() == NodeState.UP
+                                && getEntry(node.nodeId()).bootId != 0
+                                && getEntry(node.nodeId()).health.diskLevel() == DiskLevel.AMPLE)
+                        .count()
+                >= ClusterModel.MAX_REPLICAS;
     }
 
     Condition getCondition(String nodeId) {
@@ -266,17 +280,27 @@ final class NodeTracker {
         if (node.state() == NodeState.DEAD) {
             return Condition.DEAD;
         }
-        return node.state().isRunning() ? Condition.ACTIVE : Condition.DOWN;
+        if (!node.state().isRunning()) {
+            return Condition.DOWN;
+        }
+        return hasReachedDiskLevel(nodeId, DiskLevel.LOW) ? Condition.DRAINING : Condition.ACTIVE;
+    }
+
+    private boolean hasReachedDiskLevel(String nodeId, DiskLevel level) {
+        return hasSpareDisks && getEntry(nodeId).health.diskLevel().hasReached(level);
     }
 
     NodeFacts getFacts(String nodeId, int usedMoveSlots) {
         NodeInfo node = directory.findNode(nodeId);
-        boolean acceptsLeadership = environment.loop().getNanoTime() - getEntry(nodeId).leaderBackoffEndNanos >= 0;
+        NodeEntry entry = getEntry(nodeId);
+        boolean acceptsLeadership =
+                environment.loop().getNanoTime() - entry.leaderBackoffEndNanos >= 0 && !entry.health.isDegraded();
         return new NodeFacts(
                 nodeId,
                 node == null ? "" : node.zone(),
                 getCondition(nodeId),
                 acceptsLeadership,
+                !hasReachedDiskLevel(nodeId, DiskLevel.TIGHT),
                 usedMoveSlots,
                 countFailedMoves(nodeId));
     }

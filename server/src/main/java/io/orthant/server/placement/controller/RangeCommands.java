@@ -183,10 +183,7 @@ final class RangeCommands {
                 throw new OrthantException(
                         ErrorCode.LIMIT_EXCEEDED,
                         "range " + refusal.rangeId() + " cannot split, because one of its nodes is at its limit of "
-                                + (refusal.isTagLimit()
-                                        ? "tags times ranges; drop tags"
-                                        : "producers; wait until unused producer IDs expire")
-                                + ", or raise the heap of all nodes");
+                                + "producers; wait until unused producer IDs expire, or raise the heap of all nodes");
             }
             requireBounds(route, List.of(command.atId()));
             return false;

@@ -4,7 +4,8 @@ package io.orthant.server.placement.policy;
  * What the policies know of a node.
  *
  * @param zone empty if the node shares a failure domain with no other
- * @param acceptsLeadership false for a while after the node has started or has lost a leadership by itself
+ * @param acceptsLeadership false for a while after the node has started or has lost a leadership by itself, and while it is degraded
+ * @param hasDiskSpace if false, the node receives a replica only in a repair that has no other target
  * @param usedMoveSlots the sum of {@link ClusterModel#getMoveSlots} over the moves in which it sends or receives
  * @param failedMoveCount the recent moves to it that timed out
  */
@@ -13,6 +14,7 @@ public record NodeFacts(
         String zone,
         Condition condition,
         boolean acceptsLeadership,
+        boolean hasDiskSpace,
         int usedMoveSlots,
         int failedMoveCount) {
 
@@ -20,7 +22,7 @@ public record NodeFacts(
         ACTIVE,
         /** Keeps its replicas and receives none. */
         DOWN,
-        /** Drained or removed by an operator; its replicas are replaced. */
+        /** Drained or removed by an operator, or low on disk space; its replicas are replaced. */
         DRAINING,
         /** Not running; its replicas are replaced. */
         DEAD

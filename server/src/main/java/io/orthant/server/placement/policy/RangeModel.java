@@ -48,7 +48,9 @@ final class RangeModel {
     }
 
     boolean canMoveTo(List<NodeModel> group) {
-        return group.size() >= voters.size() && group.stream().allMatch(NodeModel::isActive);
+        return group.size() >= voters.size()
+                && group.stream()
+                        .allMatch(node -> node.isActive() && (node.facts.hasDiskSpace() || voters.contains(node)));
     }
 
     /** Returns the nodes that need a copy if the range moves to {@code targets}. */

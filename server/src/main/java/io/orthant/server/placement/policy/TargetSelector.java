@@ -5,7 +5,7 @@ import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** Chooses the node for one more replica of a range: no failed moves first, then another zone, its cell, low load and existing peers. */
+/** Chooses the node for one more replica of a range: no failed moves and disk space first, then another zone, its cell, low load and existing peers. */
 final class TargetSelector {
     /**
      * A node that shares a range or a group with a voter is preferred to one with this fraction of the mean load less. So the
@@ -26,16 +26,14 @@ final class TargetSelector {
         NodeModel best = null;
         double bestScore = 0;
         int minZonePeers = Integer.MAX_VALUE;
-        int minFailedMoveCount = model.activeNodes.stream()
+        int minRisk = model.activeNodes.stream()
                 .filter(node -> !otherVoters.contains(node))
-                .mapToInt(node -> node.facts.failedMoveCount())
+                .mapToInt(TargetSelector::getRisk)
                 .min()
                 .orElse(0);
         for (NodeModel node : model.activeNodes) {
             int zonePeers = node.countZonePeers(otherVoters);
-            if (zonePeers > minZonePeers
-                    || otherVoters.contains(node)
-                    || node.facts.failedMoveCount() > minFailedMoveCount) {
+            if (zonePeers > minZonePeers || otherVoters.contains(node) || getRisk(node) > minRisk) {
                 continue;
             }
             if (zonePeers < minZonePeers) {
@@ -54,6 +52,11 @@ final class TargetSelector {
             }
         }
         return best != null && model.hasMoveSlots(best, range) ? best : null;
+    }
+
+    /** A lack of disk space counts as one failed move. */
+    private static int getRisk(NodeModel node) {
+        return node.facts.failedMoveCount() + (node.facts.hasDiskSpace() ? 0 : 1);
     }
 
     /** Returns the node's replica load, in multiples of a normal node's bytes and writes. */

@@ -67,6 +67,7 @@ public final class RaftChannel {
         int silentTicks;
         int unsentTicks;
         boolean isPending;
+        boolean isDegraded;
         List<Envelope> envelopes = new ArrayList<>();
         long queuedBytes;
 
@@ -86,6 +87,9 @@ public final class RaftChannel {
 
     /** Random, so that a restart of this node is a request for a wake-up. */
     private final int firstWakeUpNumber;
+
+    /** True until the first tick, so that a node that has just started is handed no leadership. */
+    private boolean isDegraded = true;
 
     public RaftChannel(Environment environment, Transport transport, NodeStore store, Listener listener) {
         loop = environment.loop();
@@ -115,6 +119,15 @@ public final class RaftChannel {
 
     public boolean hasAnnouncedStop(String nodeId) {
         return peers.computeIfAbsent(nodeId, Peer::new).hasAnnouncedStop;
+    }
+
+    public void setDegraded(boolean isDegraded) {
+        this.isDegraded = isDegraded;
+    }
+
+    /** Returns what the peer's last frame said of it. */
+    public boolean isDegraded(String nodeId) {
+        return peers.computeIfAbsent(nodeId, Peer::new).isDegraded;
     }
 
     /** Sends a frame at once. A peer that has sent none so far answers it. */
@@ -204,6 +217,7 @@ public final class RaftChannel {
             sendFrame(peer);
         }
         peer.silentTicks = 0;
+        peer.isDegraded = frame.isDegraded();
         if (frame.wakeUpNumber() != peer.receivedWakeUpNumber) {
             peer.receivedWakeUpNumber = frame.wakeUpNumber();
             listener.onWakeUp(senderNodeId);
@@ -228,7 +242,7 @@ public final class RaftChannel {
     private void sendFrame(Peer peer) {
         WitnessReport report = store.getWitnesses()
                 .createReport(peer.nodeId, store.getDiskIdentity().findDurablePosition());
-        RaftFrame frame = new RaftFrame(report, peer.wakeUpNumber, peer.envelopes);
+        RaftFrame frame = new RaftFrame(report, peer.wakeUpNumber, isDegraded, peer.envelopes);
         List<Envelope> copies = peer.bypass.recordFrame(peer.envelopes, peer.queuedBytes, loop.getNanoTime());
         peer.envelopes = new ArrayList<>();
         peer.queuedBytes = 0;

@@ -16,9 +16,6 @@ public interface ReplicaRegistry extends LocalReplicas, Replica.Host {
     @Nullable
     Replica findReplica(long rangeId);
 
-    @Override
-    boolean isWarmingUp();
-
     /** {@code handler} receives the messages that arrive once the replicas have started. A service calls it in its constructor. */
     <M extends Record> void registerHandler(Class<M> messageType, Transport.Handler<M> handler);
 

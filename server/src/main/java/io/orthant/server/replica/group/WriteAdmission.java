@@ -1,6 +1,7 @@
 package io.orthant.server.replica.group;
 
 import io.orthant.bitmap.IdInterval;
+import io.orthant.bitmap.ids.UpdateBatch;
 import io.orthant.bitmap.rows.RowDemand;
 import io.orthant.raft.Leader;
 import io.orthant.raft.RaftLog;
@@ -159,10 +160,24 @@ final class WriteAdmission {
         return memory.getLimitExchange().combineReports(term.raft().getLog().getLatestConfiguration(), leader);
     }
 
-    /** Drops of any size go on, since they free space. */
-    private static boolean needsDiskSpace(Operation operation) {
+    /** Drops of any size go on, since they free space. So do small deletions of users, and other small writes until the disks are full. */
+    private boolean needsDiskSpace(Operation operation) {
         byte[] batch = operation.findBatch();
-        return isSave(operation) || (batch != null && batch.length > MemoryBudget.SMALL_ENTRY_BYTES);
+        if (batch == null) {
+            return isSave(operation);
+        }
+        return batch.length > MemoryBudget.SMALL_ENTRY_BYTES
+                || (memory.getLimitExchange().needsFullDisk(term.raft().getLog().getLatestConfiguration(), leader)
+                        && !hasOnlyDeletions(batch));
+    }
+
+    private static boolean hasOnlyDeletions(byte[] batch) {
+        for (UpdateBatch.Cursor updates = UpdateBatch.wrap(batch).openCursor(); updates.next(); ) {
+            if (!updates.getKind().deletesUsers()) {
+                return false;
+            }
+        }
+        return true;
     }
 
     private boolean tryReserveMemory(Operation operation) {

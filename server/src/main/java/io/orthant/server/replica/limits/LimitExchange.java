@@ -5,6 +5,7 @@ import io.orthant.raft.Leader;
 import io.orthant.raft.Member;
 import io.orthant.server.replica.protocol.ReplicaMessages.LimitReport;
 import io.orthant.server.replica.protocol.ReplicaMessages.TagClaimRequest;
+import io.orthant.server.replica.range.DiskLevel;
 import io.orthant.server.replica.range.LocalReplica;
 import io.orthant.server.replica.range.RangeDescriptor;
 import io.orthant.server.replica.range.ReplicaTicks;
@@ -24,7 +25,7 @@ import java.util.TreeSet;
  */
 public final class LimitExchange {
     private static final LimitReport UNLIMITED =
-            new LimitReport(false, 0, Long.MAX_VALUE, Long.MAX_VALUE, 1, null, false);
+            new LimitReport(DiskLevel.AMPLE, 0, Long.MAX_VALUE, Long.MAX_VALUE, 1, null, false);
 
     private static final int REPORT_TICKS = ReplicaTicks.TICKS_PER_SECOND / 2;
 
@@ -89,7 +90,7 @@ public final class LimitExchange {
                 nodeId -> transport.send(nodeId, Transport.Lane.INTERACTIVE, new TagClaimRequest()));
         claimRecipientNodeIds.clear();
         LimitReport own = createOwnReport();
-        boolean isNearLimit = own.isDiskLow()
+        boolean isNearLimit = memory.getDiskSpace().isLow()
                 || own.producerUsagePercent() >= ProducerBudget.NEW_PRODUCER_PERCENT
                 || own.tagClaimantNodeId() != null
                 || memory.getTagBudget().isHalfFull();
@@ -139,6 +140,19 @@ public final class LimitExchange {
         return combined;
     }
 
+    /** Returns whether every quorum of the live members of {@code configuration} includes a full disk. */
+    public boolean needsFullDisk(Configuration configuration, Leader leader) {
+        return !configuration.hasQuorum(member -> leader.isLive(member.replicaId()) && !isDiskFull(member.nodeId()));
+    }
+
+    private boolean isDiskFull(String nodeId) {
+        if (nodeId.equals(ownNodeId)) {
+            return memory.getDiskSpace().getLevel() == DiskLevel.FULL;
+        }
+        ReceivedReport received = reportsByNodeId.get(nodeId);
+        return received != null && received.report().diskLevel() == DiskLevel.FULL;
+    }
+
     /** Asks the members for all of their free space for tag names. The caller repeats the call while it needs that. */
     public void requestTagClaim(Configuration configuration) {
         configuration.members().forEach(member -> claimRecipientNodeIds.add(member.nodeId()));
@@ -152,7 +166,7 @@ public final class LimitExchange {
         long shareBytes = report.freeTagBytes() / Math.max(1, report.leaderCount());
         boolean isClaimant = ownNodeId.equals(report.tagClaimantNodeId());
         return new Limits(
-                report.isDiskLow(),
+                report.diskLevel().hasReached(DiskLevel.LOW),
                 report.producerUsagePercent(),
                 report.freeTagBytes(),
                 report.freeTagRecoveryBytes(),
@@ -164,7 +178,7 @@ public final class LimitExchange {
 
     private LimitReport createOwnReport() {
         return new LimitReport(
-                memory.isDiskLow(),
+                memory.getDiskSpace().getLevel(),
                 memory.getProducerBudget().getUsagePercent(),
                 memory.getTagBudget().getFreeBytes(),
                 memory.getTagBudget().getFreeRecoveryBytes(),

@@ -1,19 +1,11 @@
 package io.orthant.server.replica.limits;
 
 import io.orthant.bitmap.names.TagDictionary;
-import io.orthant.server.runtime.Environment;
-import io.orthant.server.runtime.Workers;
-import java.io.IOException;
-import java.io.UncheckedIOException;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** Bounds the heap of logs and deltas until a checkpoint releases it, and of producer tables until they expire (I8). */
 public final class MemoryBudget {
     /** About 3,000 scattered pairs, or under a millisecond on the loop. */
     public static final int SMALL_ENTRY_BYTES = 64 << 10;
-
-    private static final Logger LOGGER = LoggerFactory.getLogger(MemoryBudget.class);
 
     /** One batch of the write-ahead log, limited to 2 GiB, must hold all unsaved entries and all producer tables. */
     private static final long MAX_HEAP_BYTES = 4L << 30;
@@ -25,14 +17,14 @@ public final class MemoryBudget {
     private final ProducerBudget producerBudget;
     private final TagBudget tagBudget;
     private final DeltaBudget deltaBudget;
+    private final DiskSpace diskSpace;
     private final LimitExchange limitExchange = new LimitExchange(this);
     private long usedBytes;
     private long stalledBytes;
-    private long freeDiskBytes = Long.MAX_VALUE;
-    private boolean isCheckingDisk;
 
     public MemoryBudget(long heapBytes, TagDictionary tagDictionary) {
         this.heapBytes = Math.min(heapBytes, MAX_HEAP_BYTES);
+        diskSpace = new DiskSpace(heapBytes);
         producerBudget = new ProducerBudget(heapBytes);
         tagBudget = new TagBudget(heapBytes, tagDictionary);
         deltaBudget = new DeltaBudget(this.heapBytes / 6);
@@ -97,48 +89,8 @@ public final class MemoryBudget {
         return stalledBytes > heapBytes / 32;
     }
 
-    public boolean isDiskLow() {
-        return freeDiskBytes < getLowDiskBytes();
-    }
-
-    /** Returns whether files of {@code byteCount} would leave space for the log. */
-    public boolean hasDiskSpaceFor(long byteCount) {
-        return freeDiskBytes - byteCount >= getLowDiskBytes() / 2;
-    }
-
-    /** Returns whether files of {@code byteCount} would leave so much space that bulk writes go on. */
-    public boolean hasSpareDiskSpaceFor(long byteCount) {
-        return freeDiskBytes - byteCount >= getLowDiskBytes();
-    }
-
-    private long getLowDiskBytes() {
-        return Math.min(heapBytes, 1 << 30);
-    }
-
-    /** Bulk entries are refused once the disk could not take the checkpoints and log files that they cause. */
-    public void checkFreeDiskSpace(Environment environment) {
-        if (isCheckingDisk) {
-            return;
-        }
-        isCheckingDisk = true;
-        environment.workers().execute(Workers.Priority.BACKGROUND, () -> {
-            try {
-                long freeBytes = environment.disk().getFreeBytes();
-                environment.loop().execute(() -> {
-                    isCheckingDisk = false;
-                    boolean wasDiskLow = isDiskLow();
-                    freeDiskBytes = freeBytes;
-                    if (!wasDiskLow && isDiskLow()) {
-                        LOGGER.warn(
-                                "The disk has {} bytes free, so this node's ranges refuse bulk writes until it has {}",
-                                freeBytes,
-                                getLowDiskBytes());
-                    }
-                });
-            } catch (IOException e) {
-                throw new UncheckedIOException("cannot read the free space of the data directory", e);
-            }
-        });
+    public DiskSpace getDiskSpace() {
+        return diskSpace;
     }
 
     /** Reserves for an entry that this node proposes. Stalled entries cannot take the memory that bulk entries leave to small ones. */

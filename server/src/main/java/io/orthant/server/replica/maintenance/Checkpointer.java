@@ -213,7 +213,11 @@ public final class Checkpointer {
                     ? Urgency.NONE
                     : replica.getPersistence()
                             .getCompactionPolicy()
-                            .updateUrgency(store, replica.getAppliedIndex(), nowMillis);
+                            .updateUrgency(
+                                    store,
+                                    replica.getAppliedIndex(),
+                                    nowMillis,
+                                    memory.getDiskSpace().isLow());
             if (urgency == Urgency.OVERDUE || (urgency == Urgency.DUE && !isPausing)) {
                 dueReplicas.add(replica);
             }

@@ -136,9 +136,11 @@ public final class LogHolds {
         if (spill != null) {
             if (hold.getStartIndex() >= log.getBaseIndex()) {
                 closeSpill(recipient, hold);
-            } else if (spill.getFailure() != null || memory.isDiskLow()) {
+            } else if (spill.getFailure() != null || memory.getDiskSpace().isLow()) {
                 abortSpill(
-                        recipient, hold, memory.isDiskLow() ? "the disk is low" : String.valueOf(spill.getFailure()));
+                        recipient,
+                        hold,
+                        memory.getDiskSpace().isLow() ? "the disk is low" : String.valueOf(spill.getFailure()));
             } else {
                 spill.trimPrefix(hold.getStartIndex());
             }
@@ -189,7 +191,7 @@ public final class LogHolds {
         if (fileCount >= MAX_FILE_COUNT) {
             return fileCount + " files of entries are open";
         }
-        return memory.hasSpareDiskSpaceFor(unwrittenBytes + addedBytes) ? null : "the disk is low";
+        return memory.getDiskSpace().hasSpareSpaceFor(unwrittenBytes + addedBytes) ? null : "the disk is low";
     }
 
     private static void abortSpill(Recipient recipient, Hold hold, String reason) {

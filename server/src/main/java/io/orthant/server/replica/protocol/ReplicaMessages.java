@@ -2,6 +2,7 @@ package io.orthant.server.replica.protocol;
 
 import io.orthant.bitmap.IdInterval;
 import io.orthant.raft.RaftMessage;
+import io.orthant.server.replica.range.DiskLevel;
 import io.orthant.server.replica.range.LogPosition;
 import io.orthant.server.replica.range.LogRecords.DiskPosition;
 import io.orthant.server.replica.range.RangeDescriptor;
@@ -35,10 +36,12 @@ public final class ReplicaMessages {
      * The Raft messages of all ranges from one node to another. It is also the heartbeat of their quiescent replicas.
      *
      * @param wakeUpNumber changes when the recipient must activate those replicas; see {@code TickScheduler}
+     * @param isDegraded the sender should not be handed a leadership
      */
-    public record RaftFrame(WitnessReport witnessReport, int wakeUpNumber, List<Envelope> envelopes) {
+    public record RaftFrame(
+            WitnessReport witnessReport, int wakeUpNumber, boolean isDegraded, List<Envelope> envelopes) {
         public RaftFrame withEnvelopes(List<Envelope> newEnvelopes) {
-            return new RaftFrame(witnessReport, wakeUpNumber, newEnvelopes);
+            return new RaftFrame(witnessReport, wakeUpNumber, isDegraded, newEnvelopes);
         }
     }
 
@@ -97,7 +100,7 @@ public final class ReplicaMessages {
      * @param tagClaimantNodeId the leader that has asked for all of {@code freeTagBytes}; no other may create names
      */
     public record LimitReport(
-            boolean isDiskLow,
+            DiskLevel diskLevel,
             int producerUsagePercent,
             long freeTagBytes,
             long freeTagRecoveryBytes,

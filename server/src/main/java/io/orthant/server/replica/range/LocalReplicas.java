@@ -22,8 +22,7 @@ public interface LocalReplicas {
     /** Returns whether, since the start, each replica has had a leader and nothing left to apply, or that wait has timed out, and the warm-up has ended. */
     boolean hasCaughtUp();
 
-    /** Returns whether this process is still compiling its code. */
-    boolean isWarmingUp();
+    NodeHealth getHealth();
 
     /** Creates the system range and the first data range, with this node as their only voter. */
     void foundCluster(Runnable onDurable);

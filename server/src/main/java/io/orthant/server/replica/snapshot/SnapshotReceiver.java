@@ -108,7 +108,7 @@ public final class SnapshotReceiver {
                 .sum();
         boolean isNew = host.findReplica(image.descriptor().getRangeId()) == null;
         String resource;
-        if (!memory.hasDiskSpaceFor(fileBytes)) {
+        if (!memory.getDiskSpace().hasSpaceFor(fileBytes)) {
             resource = "disk space for " + fileBytes + " bytes";
         } else if (isNew && !memory.getProducerBudget().admitsReplica(image)) {
             resource = "heap for its producer table";

@@ -80,7 +80,7 @@ public final class CompactionPolicy {
     }
 
     /** Must be called regularly: the last call that finds no deleted data starts the delay for what is deleted later. */
-    public Urgency updateUrgency(RangeStore store, long appliedIndex, long nowMillis) {
+    public Urgency updateUrgency(RangeStore store, long appliedIndex, long nowMillis, boolean isDiskLow) {
         boolean hasDeletedData = store.getVersion().hasHiddenRows() || hasDroppedTags(store);
         // A clock that was set back must not extend the delay.
         if ((!hasDeletedData && appliedIndex >= replayEndIndex) || nowMillis < cleanMillis) {
@@ -93,7 +93,8 @@ public final class CompactionPolicy {
         RowDictionary dictionary = store.getVersion().getDictionary();
         boolean slowsCounts = dictionary.hasRowsOutsideInterval() || dictionary.needsRenumbering();
         updateFilling(dictionary.getUserCount(), nowMillis);
-        return (slowsCounts && !isFilling) || waitedMillis >= PURGE_DELAY_MILLIS ? Urgency.DUE : Urgency.NONE;
+        boolean isPurgeDue = waitedMillis >= PURGE_DELAY_MILLIS || (hasDeletedData && isDiskLow);
+        return (slowsCounts && !isFilling) || isPurgeDue ? Urgency.DUE : Urgency.NONE;
     }
 
     /** A renumbering during a load would soon be repeated, and would list the IDs of chunks that are about to be dense. */

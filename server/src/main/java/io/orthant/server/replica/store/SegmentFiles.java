@@ -42,6 +42,7 @@ public final class SegmentFiles {
     }
 
     private final Environment environment;
+    private volatile long logReserveBytes;
     private final Consumer<CorruptSegmentException> damageListener;
     private final Map<String, Integer> referenceCounts = new HashMap<>();
     private final NavigableMap<String, SegmentFile> files = new TreeMap<>();
@@ -79,9 +80,14 @@ public final class SegmentFiles {
 
     public void writeFile(String name, ContentWriter content) throws IOException {
         try (Disk.OutputFile output = environment.disk().createFile(name)) {
-            content.writeTo(output);
+            content.writeTo(new ReserveGuard(output, environment.disk(), logReserveBytes));
             output.sync();
         }
+    }
+
+    /** From now on, {@link #writeFile} fails rather than leave less free space than this. */
+    public void setLogReserveBytes(long logReserveBytes) {
+        this.logReserveBytes = logReserveBytes;
     }
 
     /** The caller releases the result. */

@@ -57,7 +57,7 @@ class LeadershipPolicyTest {
         ModelCluster.Range range = cluster.addRange(RANGE_BYTES, "n0", "n1", "n2");
         cluster.addRange(RANGE_BYTES, "n0", "n3", "n4").laggingNodeIds = Set.of("n3", "n4");
         range.laggingNodeIds = Set.of("n2");
-        cluster.nodes.put("n1", new NodeFacts("n1", "", Condition.ACTIVE, false, 0, 0));
+        cluster.nodes.put("n1", new NodeFacts("n1", "", Condition.ACTIVE, false, true, 0, 0));
         assertThat(cluster.runRound(LeadershipPolicy::planTransfers)).isEmpty();
 
         cluster.setCondition("n1", Condition.ACTIVE);

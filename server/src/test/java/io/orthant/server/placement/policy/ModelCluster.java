@@ -48,7 +48,7 @@ final class ModelCluster {
         for (int i = 0; i < nodeCount; i++) {
             String nodeId = "n" + nodes.size();
             String zone = zoneCount == 0 ? "" : "z" + nodes.size() % zoneCount;
-            nodes.put(nodeId, new NodeFacts(nodeId, zone, Condition.ACTIVE, true, 0, 0));
+            nodes.put(nodeId, new NodeFacts(nodeId, zone, Condition.ACTIVE, true, true, 0, 0));
         }
         return this;
     }
@@ -77,7 +77,7 @@ final class ModelCluster {
     }
 
     void setCondition(String nodeId, Condition condition) {
-        nodes.put(nodeId, new NodeFacts(nodeId, getZone(nodeId), condition, true, 0, 0));
+        nodes.put(nodeId, new NodeFacts(nodeId, getZone(nodeId), condition, true, true, 0, 0));
         for (Range range : ranges) {
             if (!isRunning(range.leader)) {
                 range.leader = range.voters.stream()

@@ -71,7 +71,8 @@ class ReplicaGroupsTest {
             for (int zoneIndex = 0; zoneIndex < zoneSizes.length; zoneIndex++) {
                 for (int index = 0; index < zoneSizes[zoneIndex]; index++) {
                     String nodeId = "n" + cluster.nodes.size();
-                    cluster.nodes.put(nodeId, new NodeFacts(nodeId, "z" + zoneIndex, Condition.ACTIVE, true, 0, 0));
+                    cluster.nodes.put(
+                            nodeId, new NodeFacts(nodeId, "z" + zoneIndex, Condition.ACTIVE, true, true, 0, 0));
                 }
             }
             cluster.loadRanges(120, 500_000, 2).runUntilStable(ModelCluster::planAll);

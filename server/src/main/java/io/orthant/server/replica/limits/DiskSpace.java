@@ -1,0 +1,90 @@
+package io.orthant.server.replica.limits;
+
+import io.orthant.server.replica.range.DiskLevel;
+import io.orthant.server.runtime.Environment;
+import io.orthant.server.runtime.Workers;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The free space of the data directory. Its thresholds follow the heap, which bounds the entries that a checkpoint or a restart
+ * must write again (journal/degraded-machines.md). Only the event loop may call it.
+ */
+public final class DiskSpace {
+    private static final Logger LOGGER = LoggerFactory.getLogger(DiskSpace.class);
+
+    private final long lowBytes;
+    private long freeBytes = Long.MAX_VALUE;
+    private boolean isChecking;
+
+    DiskSpace(long heapBytes) {
+        lowBytes = Math.min(heapBytes, 1 << 30);
+    }
+
+    public DiskLevel getLevel() {
+        if (freeBytes < lowBytes) {
+            return freeBytes < getReserveBytes() ? DiskLevel.FULL : DiskLevel.LOW;
+        }
+        return freeBytes < 2 * lowBytes ? DiskLevel.TIGHT : DiskLevel.AMPLE;
+    }
+
+    public boolean isLow() {
+        return freeBytes < lowBytes;
+    }
+
+    /** Returns whether files of {@code byteCount} would leave the reserve. */
+    public boolean hasSpaceFor(long byteCount) {
+        return freeBytes - byteCount >= getReserveBytes();
+    }
+
+    /** Returns whether files of {@code byteCount} would leave so much space that bulk writes go on. */
+    public boolean hasSpareSpaceFor(long byteCount) {
+        return freeBytes - byteCount >= lowBytes;
+    }
+
+    /** Returns the part of the reserve that no checkpoint may take, since the node stops if it cannot write its log. */
+    public long getLogReserveBytes() {
+        return lowBytes / 16;
+    }
+
+    /** Reads the free space in the background. */
+    public void startCheck(Environment environment) {
+        if (isChecking) {
+            return;
+        }
+        isChecking = true;
+        environment.workers().execute(Workers.Priority.BACKGROUND, () -> {
+            try {
+                long measuredBytes = environment.disk().getFreeBytes();
+                environment.loop().execute(() -> finishCheck(measuredBytes));
+            } catch (IOException e) {
+                throw new UncheckedIOException("cannot read the free space of the data directory", e);
+            }
+        });
+    }
+
+    private void finishCheck(long measuredBytes) {
+        isChecking = false;
+        DiskLevel previousLevel = getLevel();
+        freeBytes = measuredBytes;
+        if (isLow() && !previousLevel.hasReached(DiskLevel.LOW)) {
+            LOGGER.warn(
+                    "The disk has {} bytes free, so this node's ranges refuse bulk writes until it has {}",
+                    freeBytes,
+                    lowBytes);
+        }
+        if (getLevel() == DiskLevel.FULL && previousLevel != DiskLevel.FULL) {
+            LOGGER.warn(
+                    "The disk has {} bytes free, so ranges that need this node refuse all updates until it has {}. Drop tags or"
+                            + " add disk space",
+                    freeBytes,
+                    getReserveBytes());
+        }
+    }
+
+    private long getReserveBytes() {
+        return lowBytes / 2;
+    }
+}

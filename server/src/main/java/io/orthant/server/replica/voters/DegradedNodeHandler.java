@@ -1,0 +1,95 @@
+package io.orthant.server.replica.voters;
+
+import io.orthant.raft.Member;
+import io.orthant.server.replica.group.RaftChannel;
+import io.orthant.server.replica.group.Replica;
+import io.orthant.server.replica.group.ReplicaRegistry;
+import io.orthant.server.replica.range.ReplicaTicks;
+import io.orthant.server.runtime.EventLoop;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Hands this node's leaderships to healthy followers while it is warming up or slow, since every update waits for its leader but
+ * only for the faster follower (journal/degraded-machines.md).
+ *
+ * <p>A node is <em>slow</em> while its event loop runs its ticks late, as under a CPU quota or on a host that withholds its cores.
+ * It is <em>degraded</em> from then on until some time has passed without that, and during its warm-up. Its frames and reports say
+ * so, and no degraded node is handed a leadership. So leaderships stay where they are if all nodes are overloaded.
+ */
+public final class DegradedNodeHandler {
+    private static final Logger LOGGER = LoggerFactory.getLogger(DegradedNodeHandler.class);
+
+    /** The share of the time by which the ticks of a slow node are late, as a moving average. */
+    private static final double SLOW_DELAY_SHARE = 0.35;
+
+    private static final double WINDOW_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+    /** A longer tick counts as this much, so a single pause never makes a node slow, and two in a row do. */
+    private static final long MAX_SAMPLE_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
+
+    /** A node that has handed over its work seems healthy, so this bounds the rate at which leaderships return to it. */
+    private static final long DEGRADED_NANOS = TimeUnit.SECONDS.toNanos(30);
+
+    private static final long HANDOVER_PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+
+    private final ReplicaRegistry host;
+    private final EventLoop loop;
+    private @Nullable Long lastTickNanos;
+    private double delayShare;
+    private long degradedEndNanos;
+    private long nextHandoverNanos;
+
+    public DegradedNodeHandler(ReplicaRegistry host) {
+        this.host = host;
+        loop = host.getEnvironment().loop();
+        degradedEndNanos = loop.getNanoTime();
+        nextHandoverNanos = degradedEndNanos;
+        host.repeatTask(1, this::handleTick);
+    }
+
+    public boolean isDegraded() {
+        return host.isWarmingUp() || loop.getNanoTime() - degradedEndNanos < 0;
+    }
+
+    private void handleTick() {
+        long nowNanos = loop.getNanoTime();
+        if (lastTickNanos != null) {
+            recordTick(Math.max(ReplicaTicks.TICK_NANOS, nowNanos - lastTickNanos));
+        }
+        lastTickNanos = nowNanos;
+        // Cold code is slow too, and the end of the warm-up must end its effect.
+        boolean isSlow = delayShare > SLOW_DELAY_SHARE && !host.isWarmingUp();
+        if (isSlow) {
+            if (!isDegraded()) {
+                LOGGER.info("The event loop is late, so this node hands its leaderships to nodes that are not");
+            }
+            degradedEndNanos = nowNanos + DEGRADED_NANOS;
+        }
+        host.getChannel().setDegraded(isDegraded());
+        if ((isSlow || host.isWarmingUp()) && !host.isFrozen() && nowNanos - nextHandoverNanos >= 0) {
+            nextHandoverNanos = nowNanos + HANDOVER_PERIOD_NANOS;
+            host.getReplicas().forEach(this::handOverLeadership);
+        }
+    }
+
+    private void recordTick(long periodNanos) {
+        double weight = 1 - StrictMath.exp(-Math.min(periodNanos, MAX_SAMPLE_NANOS) / WINDOW_NANOS);
+        delayShare += weight * (1 - (double) ReplicaTicks.TICK_NANOS / periodNanos - delayShare);
+    }
+
+    /** The order of the node IDs gives all ranges of a group one leader. Only the first in-sync voter starts a transfer. */
+    private void handOverLeadership(Replica replica) {
+        if (!replica.isLeader()) {
+            return;
+        }
+        RaftChannel channel = host.getChannel();
+        replica.getLatestConfiguration().getVoters().stream()
+                .map(Member::nodeId)
+                .filter(nodeId -> !nodeId.equals(host.getEnvironment().nodeId()) && !channel.isDegraded(nodeId))
+                .sorted()
+                .forEach(replica::transferLeadership);
+    }
+}
