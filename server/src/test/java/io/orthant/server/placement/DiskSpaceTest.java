@@ -16,7 +16,7 @@ class DiskSpaceTest {
         setFreeMib(cluster, nodeId, 200);
         cluster.waitUntil(() -> countReplicas(cluster, nodeId) == 0 && cluster.isFullyReplicated());
 
-        setFreeMib(cluster, nodeId, 400);
+        setFreeMib(cluster, nodeId, 350);
         cluster.runFor(60);
         assertThat(countReplicas(cluster, nodeId)).isZero();
 

@@ -72,7 +72,8 @@ class LargeRequestScenarioTest {
 
     @Test
     void bulkUpdateNamesTheDiskThatRefusesItWhileALargeDropSucceeds() {
-        scenario.getNode("n3").getMachine().getDisk().setFreeBytes(15 << 20);
+        // A single node with a low disk would lose its replicas.
+        scenario.cluster.getNodes().forEach(node -> node.getMachine().getDisk().setFreeBytes(15 << 20));
         scenario.runForMillis(2000);
         UpdateBatch batch = new UpdateBatch.Builder()
                 .append(

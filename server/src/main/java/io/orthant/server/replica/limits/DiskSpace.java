@@ -27,7 +27,7 @@ public final class DiskSpace {
         if (freeBytes < lowBytes) {
             return freeBytes < getReserveBytes() ? DiskLevel.FULL : DiskLevel.LOW;
         }
-        return freeBytes < 2 * lowBytes ? DiskLevel.TIGHT : DiskLevel.AMPLE;
+        return freeBytes < lowBytes + lowBytes / 2 ? DiskLevel.TIGHT : DiskLevel.AMPLE;
     }
 
     public boolean isLow() {

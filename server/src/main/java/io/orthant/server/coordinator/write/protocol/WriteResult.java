@@ -23,7 +23,7 @@ public record WriteResult(long count, List<byte[]> payloads, boolean hasAcknowle
 
     /** Starts the detail of an error that lasts until an operator frees disk space. */
     public static final String LOW_DISK_CLAUSE =
-            "a replica's disk is nearly full, so bulk writes are refused; its node has logged how much free space it needs";
+            "a replica's disk is nearly full, so the write is refused; its node has logged how much free space it needs";
 
     /** Why a part was not acknowledged. */
     public enum Cause {
