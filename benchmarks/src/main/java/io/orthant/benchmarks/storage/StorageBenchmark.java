@@ -60,6 +60,11 @@ public final class StorageBenchmark implements Callable<Integer> {
     @Option(names = "--seed", description = "Default: ${DEFAULT-VALUE}.")
     long seed = 1;
 
+    @Option(
+            names = "--apply",
+            description = "Times updates by the length of their runs, and assignments, instead of files.")
+    boolean timesApply;
+
     private final NativeHeap heap = new NativeHeap(Long.MAX_VALUE);
     private final RangeStore store = RangeStore.create(heap, IdInterval.ALL);
     private long pairCount;
@@ -79,6 +84,10 @@ public final class StorageBenchmark implements Callable<Integer> {
         writeFile("base file", 0, false);
         reopenStore();
         LongFunction<UpdatePairs> requests = createRequests(dataset);
+        if (timesApply) {
+            new ApplyCosts(store, () -> requests.apply(requestIndex++), tags.names(), userCount).printCosts(roundCount);
+            return 0;
+        }
         for (int round = 0; round < roundCount; round++) {
             applyUpdates(requests, tags.names());
             writeFile("delta file", SegmentSource.listFiles(store).size(), false);
@@ -130,13 +139,7 @@ public final class StorageBenchmark implements Callable<Integer> {
             UpdatePairs pairs = requests.apply(requestIndex++);
             UpdateBatch.Builder batch = new UpdateBatch.Builder();
             for (int index = 0; index < pairs.getPairCount(); index++) {
-                long[] userIds = {pairs.userIds()[index]};
-                if (pairs.ranks()[index] == UpdatePairs.ALL_TAGS) {
-                    batch.append(UpdateBatch.Kind.DELETE_USERS, UpdateBatch.NO_TAG, userIds, 1);
-                } else {
-                    UpdateBatch.Kind kind = pairs.isRemove()[index] ? UpdateBatch.Kind.REMOVE : UpdateBatch.Kind.ADD;
-                    batch.append(kind, names.apply(pairs.ranks()[index]), userIds, 1);
-                }
+                ApplyCosts.appendPair(batch, pairs, index, names);
             }
             store.setClockMillis(20 * requestIndex);
             nanos += applyBatch(batch.build());
@@ -199,7 +202,7 @@ public final class StorageBenchmark implements Callable<Integer> {
         System.out.printf("%-12s %6.2f s  %s%n", label, nanos / 1e9, details);
     }
 
-    private static long getCpuNanos() {
+    static long getCpuNanos() {
         return ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
     }
 
