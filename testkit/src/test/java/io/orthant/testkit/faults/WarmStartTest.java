@@ -18,7 +18,7 @@ class WarmStartTest {
     Path directory;
 
     @Test
-    void loadsDuringTheWarmUpAndServesAfterIt() throws IOException {
+    void startsItsReplicasDuringTheWarmUpAndIsReadyAfterIt() throws IOException {
         try (TestCluster cluster = TestCluster.builder(directory)
                 .nodeCount(1)
                 .withOptions(options -> options.withEnvironment(Map.of("ORTHANT_WARM_UP", "8")))
@@ -34,7 +34,7 @@ class WarmStartTest {
             assertThat(cluster.getClient().count("ANY(t*)")).isEqualTo(3);
             assertThat(Files.readString(logFile))
                     .containsSubsequence("listens for clients", " operations")
-                    .containsSubsequence("Loaded 2 replicas", " operations", "Running the placement controller")
+                    .containsSubsequence("Loaded 2 replicas", "Running the placement controller", " operations")
                     .doesNotContain("warm-up-0", "warm-up failed");
             assertThat(cluster.getDataDirectory("n1").resolve(".warm-up")).doesNotExist();
         }
