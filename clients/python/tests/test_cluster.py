@@ -13,9 +13,11 @@ from collections.abc import Iterator
 from contextlib import ExitStack
 from dataclasses import dataclass
 from datetime import date, datetime
+from decimal import Decimal
 from pathlib import Path
 from typing import Any
 
+import pandas
 import pytest
 
 import orthant
@@ -223,6 +225,24 @@ def test_export_never_mixes_two_saves(client: Client, tmp_path: Path, monkeypatc
     assert list(map(int, (tmp_path / "users.txt").read_text().split())) == sorted(A)
     assert client.drop_tags(["saved", "absent"]) == 1
     assert client.drop_prefix("saved") == 0
+
+
+def test_puts_increments_and_assigns(client: Client) -> None:
+    user_ids = pandas.Series(sorted(A)[:60_000])
+    assert client.put_values("score", user_ids, user_ids / 100) == 60_000
+    first, second = user_ids[:2]
+    client.increment_values("score", [first, first], [Decimal("1e11"), "0.01"])
+    client.assign_users("tier:", "tier:a", [first, second])
+    client.assign_users("tier:", "tier:b", [first])
+    client.assign_users("tier:", None, [second])
+
+    assert client.count(orthant.value("score") >= user_ids.iloc[-1] / 100) == 2
+    assert client.list_users(orthant.sum_of(prefix("tier:")) == 1).user_ids == [first]
+    with pytest.raises(orthant.IncrementOverflowError) as raised:
+        client.increment_values("score", [first, second], [9e11, 9e11])
+    assert raised.value.overflows == [orthant.Overflow("score", str(first), Decimal(900_000_000_000))]
+    with pytest.raises(orthant.InvalidRequestError, match="30000000000000004"):
+        client.put_values("score", [first], [0.1 + 0.2])
 
 
 def test_sets_and_deletes_a_retention_rule(client: Client) -> None:

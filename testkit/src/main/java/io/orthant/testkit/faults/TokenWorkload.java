@@ -8,8 +8,10 @@ import io.orthant.client.api.Update;
 import io.orthant.testkit.cluster.Waits;
 import io.orthant.testkit.history.Event;
 import io.orthant.testkit.history.History;
+import java.math.BigDecimal;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ThreadLocalRandom;
@@ -19,11 +21,14 @@ import java.util.stream.LongStream;
 
 /**
  * One producer, which moves a token in every chunk of two tags with each request, and reads of those tags. A lost,
- * repeated or reordered request leaves two tokens or none, and a torn version makes the two tags differ.
+ * repeated or reordered request leaves two tokens or none, and a torn version makes the two tags differ. Each request also increments
+ * a counter, puts its negation and assigns a phase, so a lost or repeated increment leaves a sum other than 0.
  */
 final class TokenWorkload {
     private static final Duration RETRY_DELAY = Duration.ofMillis(20);
     private static final int DUPLICATE_PERIOD = 20;
+    private static final int PHASE_COUNT = 3;
+    private static final BigDecimal INCREMENT = new BigDecimal("19.99");
 
     private final Caller caller;
     private final History history;
@@ -32,6 +37,9 @@ final class TokenWorkload {
     private final String tokenTag;
     private final String twinTag;
     private final String logTag;
+    private final String counterTag;
+    private final String negationTag;
+    private final String phasePrefix;
     private int nextVersion;
 
     TokenWorkload(Caller caller, History history, IdLayout layout, int writer) {
@@ -42,6 +50,9 @@ final class TokenWorkload {
         tokenTag = "token:" + writer;
         twinTag = "twin:" + writer;
         logTag = "log:" + writer;
+        counterTag = "counter:" + writer;
+        negationTag = "negation:" + writer;
+        phasePrefix = "phase:" + writer + ":";
     }
 
     /** Retries the next version through random nodes until it is acknowledged. For one thread at a time. */
@@ -67,7 +78,7 @@ final class TokenWorkload {
 
     void readOnce() {
         RandomGenerator random = ThreadLocalRandom.current();
-        switch (random.nextInt(16)) {
+        switch (random.nextInt(18)) {
             case 0 -> saveAndReadCopy();
             case 1, 2 -> readTokens(0, chunkCount);
             case 3, 4 ->
@@ -78,6 +89,7 @@ final class TokenWorkload {
             case 5, 6 ->
                 caller.recordInvariant("the size of " + tokenTag, chunkCount, client -> client.count(tokenTag));
             case 7, 8, 9, 10 -> countLog();
+            case 16, 17 -> checkValues();
             default -> {
                 // A read of one range can succeed, and be stale, while other ranges are unavailable.
                 int chunk = random.nextInt(chunkCount);
@@ -87,7 +99,13 @@ final class TokenWorkload {
     }
 
     boolean readFinalState() {
-        return countLog() && readTokens(0, chunkCount);
+        return countLog() && readTokens(0, chunkCount) && checkValues();
+    }
+
+    private boolean checkValues() {
+        String expression = "%s > 0 AND SUM(%s, %s) == 0 AND SUM(%s*) == 1"
+                .formatted(counterTag, counterTag, negationTag, phasePrefix);
+        return caller.recordInvariant("the size of " + expression, chunkCount, client -> client.count(expression));
     }
 
     private boolean countLog() {
@@ -141,6 +159,10 @@ final class TokenWorkload {
             updates.add(Update.add(tag, getUserIds(version)));
         }
         updates.add(Update.add(logTag, getUserIds(version)));
+        BigDecimal negation = INCREMENT.multiply(BigDecimal.valueOf(-1L - version));
+        updates.add(Update.increment(counterTag, getUserIds(0), Collections.nCopies(chunkCount, INCREMENT)));
+        updates.add(Update.put(negationTag, getUserIds(0), Collections.nCopies(chunkCount, negation)));
+        updates.add(Update.assign(phasePrefix, phasePrefix + version % PHASE_COUNT, getUserIds(0)));
         try {
             return client.updateAsync(updates, "writer-" + writer, version + 1L).join();
         } catch (CompletionException exception) {

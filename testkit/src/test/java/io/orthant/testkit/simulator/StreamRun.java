@@ -17,6 +17,7 @@ import io.orthant.server.backup.RangeFile;
 import io.orthant.server.coordinator.read.QueryCoordinator;
 import io.orthant.server.coordinator.read.context.ReadOptions;
 import io.orthant.server.coordinator.read.export.PinnedRange;
+import io.orthant.server.coordinator.write.WithOverflows;
 import io.orthant.server.coordinator.write.protocol.WriteOptions;
 import io.orthant.server.ingest.batch.IdScheme;
 import io.orthant.server.node.NodeCore;
@@ -174,7 +175,7 @@ final class StreamRun {
                         request.changes(),
                         request.updates().isEmpty() ? null : encodeUpdates(request.updates()),
                         WriteOptions.withTimeout(Duration.ofSeconds(2)))
-                .copy();
+                .thenApply(WithOverflows::result);
         responses.add(response);
         return response;
     }

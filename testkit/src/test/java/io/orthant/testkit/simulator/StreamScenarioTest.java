@@ -8,6 +8,7 @@ import io.orthant.client.api.StreamChange;
 import io.orthant.client.api.StreamSegment;
 import io.orthant.client.api.StreamsResponse;
 import io.orthant.client.api.Update;
+import io.orthant.server.coordinator.write.WithOverflows;
 import io.orthant.server.coordinator.write.protocol.WriteOptions;
 import io.orthant.server.ingest.batch.IdScheme;
 import java.time.Duration;
@@ -75,7 +76,8 @@ class StreamScenarioTest {
                 .changeStreams(
                         changes,
                         updates.isEmpty() ? null : ScenarioOperator.createAddition("a", userIds),
-                        WriteOptions.withTimeout(Duration.ofSeconds(1)));
+                        WriteOptions.withTimeout(Duration.ofSeconds(1)))
+                .thenApply(WithOverflows::result);
         responses.add(response);
         return response.thenApply(segments -> new StreamsResponse(segments, null));
     }

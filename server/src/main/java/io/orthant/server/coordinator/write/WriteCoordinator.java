@@ -27,6 +27,7 @@ import io.orthant.server.replica.range.LocalReplicas;
 import io.orthant.server.replica.range.Operation;
 import io.orthant.server.replica.range.RestoreStep;
 import io.orthant.server.replica.range.Write;
+import io.orthant.server.replica.streams.IngestReply;
 import io.orthant.server.replica.streams.StreamTable;
 import io.orthant.server.replica.tags.TagStep;
 import io.orthant.server.rpc.FailureDetector;
@@ -113,21 +114,45 @@ public final class WriteCoordinator {
      * Applies {@code changes} to all ranges, or with a {@code batch} to those that it affects, and returns their positions, ordered by
      * stream and ID. See {@link Operation.Ingest}.
      */
-    public CompletableFuture<List<StreamSegment>> changeStreams(
+    public CompletableFuture<WithOverflows<List<StreamSegment>>> changeStreams(
             List<StreamChange> changes, @Nullable UpdateBatch batch, WriteOptions options) {
         long pairCount = batch == null ? 0 : batch.getPairCount();
         return submit(new Operation.Ingest(changes, batch == null ? null : batch.getBytes()), options)
                 .thenApplyAsync(
                         result -> {
                             pairCounter.increment((double) pairCount);
-                            return StreamTable.joinResults(result.payloads());
+                            List<IngestReply> replies = result.payloads().stream()
+                                    .map(IngestReply::decode)
+                                    .toList();
+                            return new WithOverflows<>(
+                                    StreamTable.joinResults(replies.stream()
+                                            .map(IngestReply::segments)
+                                            .toList()),
+                                    replies.stream()
+                                            .map(IngestReply::overflows)
+                                            .filter(bytes -> bytes.length > 0)
+                                            .map(UpdateBatch::wrap)
+                                            .toList());
                         },
                         task -> environment.workers().execute(Workers.Priority.WRITE, task));
     }
 
     /** Applies the updates of {@code batch} in order, atomically within each range. Returns the count that {@link Operation.Update} describes. Fails with {@code overloaded} if the updates before it take too long. */
     public CompletableFuture<Long> update(UpdateBatch batch, WriteOptions options) {
-        return update(batch, options, null, true);
+        return update(batch, options, null, true).thenApply(WriteResult::count);
+    }
+
+    /** Like {@link #update}. A result with overflows, which may be many, completes on a worker. */
+    public CompletableFuture<WithOverflows<Long>> updateValues(UpdateBatch batch, WriteOptions options) {
+        return update(batch, options, null, true).thenCompose(result -> {
+            WithOverflows<Long> reply = new WithOverflows<>(
+                    result.count(),
+                    result.payloads().stream().map(UpdateBatch::wrap).toList());
+            return reply.overflows().isEmpty()
+                    ? CompletableFuture.completedFuture(reply)
+                    : CompletableFuture.supplyAsync(
+                            () -> reply, task -> environment.workers().execute(Workers.Priority.WRITE, task));
+        });
     }
 
     /** Throws {@code overloaded} if {@link #update} would most likely fail with it, which saves parsing the request. */
@@ -141,23 +166,24 @@ public final class WriteCoordinator {
     public CompletableFuture<Long> importBatch(UpdateBatch batch, long batchIndex, WriteOptions options) {
         String producerId = options.producerId();
         return update(
-                batch,
-                options,
-                producerId == null
-                        ? null
-                        : new ProducerPool.Producer(
-                                ImportLanes.toLaneProducerId(producerId, batchIndex),
-                                ImportLanes.toLaneSequence(options.sequence(), batchIndex)),
-                false);
+                        batch,
+                        options,
+                        producerId == null
+                                ? null
+                                : new ProducerPool.Producer(
+                                        ImportLanes.toLaneProducerId(producerId, batchIndex),
+                                        ImportLanes.toLaneSequence(options.sequence(), batchIndex)),
+                        false)
+                .thenApply(WriteResult::count);
     }
 
-    private CompletableFuture<Long> update(
+    private CompletableFuture<WriteResult> update(
             UpdateBatch batch, WriteOptions options, ProducerPool.@Nullable Producer lane, boolean needsPermit) {
         long pairCount = batch.getPairCount();
         return submit(new Operation.Update(batch.getBytes()), options, lane, needsPermit ? batch : null)
                 .thenApply(result -> {
                     pairCounter.increment((double) pairCount);
-                    return result.count();
+                    return result;
                 });
     }
 

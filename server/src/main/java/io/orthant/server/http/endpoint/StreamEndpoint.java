@@ -13,12 +13,14 @@ import io.orthant.server.http.parameter.Field;
 import io.orthant.server.http.parameter.Parameters;
 import io.orthant.server.http.parameter.StreamChangesReader;
 import io.orthant.server.http.parameter.Updates;
+import io.orthant.server.ingest.batch.IdScheme;
 import io.orthant.server.security.Role;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 
 /** {@code /v1/streams}: the positions of streams, and the updates that advance them. Each tag prefix has its own streams. */
-record StreamEndpoint(WriteCoordinator writes, Field<Updates> updatesField) {
+record StreamEndpoint(WriteCoordinator writes, Field<Updates> updatesField, Supplier<IdScheme> idScheme) {
     Endpoint createEndpoint() {
         return Endpoint.ofApi(
                 "/streams",
@@ -43,14 +45,14 @@ record StreamEndpoint(WriteCoordinator writes, Field<Updates> updatesField) {
         WriteOptions options =
                 new WriteOptions(null, 0, request.getTimeout(QueryEndpoints.DEFAULT_TIMEOUT), request.getTrace());
         return writes.changeStreams(changes, batch, options)
-                .thenApply(segments -> new StreamsResponse(
-                        segments.stream()
+                .thenApply(reply -> new StreamsResponse(
+                        reply.result().stream()
                                 .map(segment -> new StreamSegment(
                                         segment.stream().substring(namespace.length()),
                                         segment.fromId(),
                                         segment.toId(),
                                         segment.position()))
                                 .toList(),
-                        null));
+                        Overflows.listOverflows(reply.overflows(), idScheme)));
     }
 }

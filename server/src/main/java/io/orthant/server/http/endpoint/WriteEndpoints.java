@@ -87,7 +87,7 @@ public final class WriteEndpoints {
                         this::deleteUsers,
                         userIdsField,
                         Fields.SUPPRESS),
-                new StreamEndpoint(writes, updatesField).createEndpoint(),
+                new StreamEndpoint(writes, updatesField, idScheme).createEndpoint(),
                 createWrite(
                         "/users/unsuppress", Input.BULK_JSON, Execution.AUDITED, this::unsuppressUsers, userIdsField),
                 Endpoint.ofApi(
@@ -175,12 +175,14 @@ public final class WriteEndpoints {
             throw Parameters.createError(
                     "op \"increment\" needs \"producer_id\" and \"sequence\", so that a retry does not count twice");
         }
-        return writes.update(batch, options)
-                .thenApply(count -> new UpdateResponse(
+        return writes.updateValues(batch, options)
+                .thenApply(reply -> new UpdateResponse(
                         updates.submittedPairCount(),
-                        deletionCount > 0 ? new DeleteResponse(count, deletionCount - count) : null,
-                        batch.skipsUnknownUsers() ? new UserMatches(additionCount - count, count) : null,
-                        null));
+                        deletionCount > 0 ? new DeleteResponse(reply.result(), deletionCount - reply.result()) : null,
+                        batch.skipsUnknownUsers()
+                                ? new UserMatches(additionCount - reply.result(), reply.result())
+                                : null,
+                        Overflows.listOverflows(reply.overflows(), idScheme)));
     }
 
     private CompletableFuture<?> deleteUsers(Request request) {

@@ -103,9 +103,6 @@ final class UpdatesReader {
         if (idCount < 0) {
             throw createMissingFieldError("user_ids");
         }
-        if (kind.hasPrefix() || kind.hasValues()) {
-            throw new IllegalArgumentException("values and assignments are not supported yet");
-        }
         if (kind.hasPrefix()) {
             TagNames.checkAssignment(name, tag);
             batch.appendAssignment(name, tag, takeIds(idCount));

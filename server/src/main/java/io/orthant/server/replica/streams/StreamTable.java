@@ -80,11 +80,11 @@ public final class StreamTable {
         return ((Segments) CODEC.decode(ByteBuffer.wrap(bytes))).segments();
     }
 
-    /** Decodes the {@link IngestReply}s of disjoint ranges, orders their segments by stream and ID, and joins adjacent ones of equal positions. */
+    /** Decodes the replies of disjoint ranges, orders their segments by stream and ID, and joins adjacent ones of equal positions. */
     public static List<StreamSegment> joinResults(List<byte[]> replies) {
         List<StreamSegment> joined = new ArrayList<>();
         replies.stream()
-                .flatMap(reply -> decodeSegments(IngestReply.decode(reply).segments()).stream())
+                .flatMap(reply -> decodeSegments(reply).stream())
                 .sorted(Comparator.comparing(StreamSegment::stream).thenComparingLong(StreamSegment::fromId))
                 .forEachOrdered(segment -> {
                     StreamSegment last = joined.isEmpty() ? null : joined.getLast();

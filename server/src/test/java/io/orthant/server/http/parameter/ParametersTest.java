@@ -71,6 +71,15 @@ class ParametersTest {
             {"updates": [{"tag": "a", "tag": "b"}]}  | updates[0].tag: the field occurs more than once
             {"updates": [{"tag": ""}]}               | updates[0].tag: tag name is empty
             {"updates": [{"user_ids": [1, 2.5]}]}    | updates[0].user_ids[1]: expected an integer
+            {"updates": [{"values": [1, 1e12]}]}     | updates[0].values[1]: "1e12" is out of range
+            {"updates": [{"values": ["1,5"]}]}       | updates[0].values[0]: "1,5" is not a number
+            {"updates": [{"values": [null]}]}        | updates[0].values[0]: expected a number or a decimal string but found null
+            {"updates": [{"op": "add", "values": []}]} | updates[0]: the field "values" needs op "put" or "increment"
+            {"updates": [{"op": "add", "prefix": "a"}]} | updates[0]: the field "prefix" needs op "assign"
+            {"updates": [{"op": "put", "tag": "a", "user_ids": []}]} | updates[0]: the field "values" is required
+            {"updates": [{"op": "put", "tag": "a", "user_ids": [1], "values": []}]} | "values" has 0 elements, but "user_ids" has 1
+            {"updates": [{"op": "assign", "prefix": "", "user_ids": [1]}]} | updates[0]: the prefix is empty
+            {"updates": [{"op": "assign", "prefix": "b", "tag": "a", "user_ids": []}]} | the tag "a" does not start with the prefix "b"
             """)
     void namesFieldAndValueInError(String body, String expectedDetail) {
         OrthantException error =

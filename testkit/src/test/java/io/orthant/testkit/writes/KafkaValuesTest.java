@@ -1,0 +1,92 @@
+package io.orthant.testkit.writes;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.orthant.client.ErrorCode;
+import io.orthant.client.OrthantException;
+import io.orthant.kafka.GroupSeeker.Target;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Records with values and assignments. */
+class KafkaValuesTest extends KafkaTestBase {
+    @Test
+    void incrementsApplyOnceThroughACrashAndASeek() throws Exception {
+        String topic = "increments";
+        produceRecords(
+                topic,
+                "{'op':'increment','tag':'increments','user_ids':[7,70007,7],'values':[19.99,'5',0.01]}",
+                "{'op':'assign','prefix':'increments:','tag':'increments:a','user_id':7}",
+                "{'op':'assign','prefix':'increments:','tag':'increments:b','user_id':7}");
+
+        // The first range applies its part, and the second gets none.
+        assertThatThrownBy(() -> ingestToEnd(
+                        topic,
+                        interceptUpdates((changes, updates) -> client.changeStreamsAsync(
+                                        changes,
+                                        updates.stream()
+                                                .map(update ->
+                                                        update.selectUsers(index -> update.userIds()[index] < SPLIT_ID))
+                                                .toList())
+                                .thenCompose(_ -> createCrash()))))
+                .hasMessageContaining("crash");
+        ingestToEnd(topic);
+        assertThat(client.count("increments == 20 AND increments:b AND NOT increments:a OR increments == 5"))
+                .isEqualTo(2);
+
+        for (int seekCount = 0; seekCount < 2; seekCount++) {
+            seekGroup(topic, new Target.Earliest());
+            assertThatThrownBy(() -> ingestToEnd(topic)).hasMessageContaining("moved the group back from offset 3");
+        }
+        new Ingest(topic).createSeeker().seekGroup(List.of(), new Target.Earliest(), true);
+        ingestToEnd(topic);
+        assertThat(client.count("increments == 40 OR increments == 10")).isEqualTo(2);
+    }
+
+    @Test
+    void overflowIsReportedAlsoIfItsFirstResponseIsLost(@TempDir Path directory) throws Exception {
+        String topic = "overflows";
+        produceRecords(
+                topic,
+                "{'op':'put','tag':'overflows','user_id':8,'value':9e11}",
+                "{'op':'increment','tag':'overflows','user_ids':[8,9],'values':[2e11,2e11]}",
+                "{'op':'increment','tag':'overflows','user_id':8,'value':1}");
+        Path deadLetters = directory.resolve("dead-letters.jsonl");
+        AtomicBoolean losesResponse = new AtomicBoolean(true);
+
+        new Ingest(topic)
+                .withDeadLetters(deadLetters)
+                .withSender(interceptUpdates((changes, updates) -> client.changeStreamsAsync(changes, updates)
+                        .thenCompose(response -> response.overflows() != null && losesResponse.getAndSet(false)
+                                ? CompletableFuture.failedFuture(new OrthantException(ErrorCode.TIMEOUT, "lost"))
+                                : CompletableFuture.completedFuture(response))))
+                .runToEnd();
+
+        assertThat(Files.readAllLines(deadLetters))
+                .singleElement()
+                .asString()
+                .contains("\"offset\":1", "user 8", "by 200000000000 was not applied");
+        assertThat(client.count("overflows == 900000000001 OR overflows == 2e11"))
+                .isEqualTo(2);
+
+        broker.produceValue(topic, 0, "{\"op\":\"increment\",\"tag\":\"overflows\",\"user_id\":9,\"value\":9e11}");
+        broker.flushRecords();
+        assertThatThrownBy(() -> ingestToEnd(topic))
+                .hasMessageContaining("overflow in topic overflows, partition 0, at offset 3");
+        assertThat(ingestToEnd(topic)).isZero();
+    }
+
+    private static void produceRecords(String topic, String... values) throws Exception {
+        broker.createTopic(topic, 1);
+        for (String value : values) {
+            broker.produceValue(topic, 0, value.replace('\'', '"'));
+        }
+        broker.flushRecords();
+    }
+}
