@@ -7,8 +7,6 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
-import java.util.NavigableMap;
-import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.LongStream;
 
@@ -74,7 +72,12 @@ final class BlockAllocator {
 
     private final long[] freeLists = new long[(Integer.SIZE - CLASS_BITS + 1) << CLASS_BITS];
     private final BitSet nonEmptyClasses = new BitSet();
-    private final NavigableMap<Long, Region> regions = new TreeMap<>();
+
+    /** In the order of their addresses. */
+    private final List<Region> regions = new ArrayList<>();
+
+    /** Starts with the addresses of {@link #regions}. Every allocation searches them. */
+    private long[] regionAddresses = new long[16];
 
     /** Empty regions whose pages are mapped. They count as reserved. */
     private final ArrayDeque<Region> spareRegions = new ArrayDeque<>();
@@ -164,7 +167,13 @@ final class BlockAllocator {
 
     /** Takes over a result of {@link #createRegion}, and returns its first block. */
     long allocateInNewRegion(Region region, long byteCount) {
-        regions.put(region.address, region);
+        int index = ~searchRegions(region.address);
+        if (regions.size() == regionAddresses.length) {
+            regionAddresses = Arrays.copyOf(regionAddresses, 2 * regions.size());
+        }
+        System.arraycopy(regionAddresses, index, regionAddresses, index + 1, regions.size() - index);
+        regionAddresses[index] = region.address;
+        regions.add(index, region);
         reservedBytes.addAndGet(region.byteCount);
         linkBlock(region.address + UNIT_BYTES, (int) ((region.byteCount - TRAILER_BYTES) / UNIT_BYTES));
         return takeBlock(region.address + UNIT_BYTES, toUnits(byteCount));
@@ -217,7 +226,7 @@ final class BlockAllocator {
      * evacuated. What is left of the previous evacuation cannot move, so its regions are filled instead.
      */
     List<Long> planEvacuation(long maxUsedBytes) {
-        List<Region> emptiestFirst = new ArrayList<>(regions.values());
+        List<Region> emptiestFirst = new ArrayList<>(regions);
         emptiestFirst.sort(Comparator.comparingDouble(region -> (double) region.usedBytes / (double) region.byteCount));
         List<Long> addresses = new ArrayList<>();
         long remainingBytes = maxUsedBytes;
@@ -233,10 +242,11 @@ final class BlockAllocator {
 
     /** Starts or ends the evacuation of a region, if it still exists. */
     void toggleEvacuation(long address) {
-        Region region = regions.get(address);
-        if (region == null) {
+        int index = searchRegions(address);
+        if (index < 0) {
             return;
         }
+        Region region = regions.get(index);
         if (region.usedBytes == 0) {
             unlinkBlock(address + UNIT_BYTES);
             removeRegion(region);
@@ -268,14 +278,19 @@ final class BlockAllocator {
 
     void freeAll() {
         trimSpareRegions(0);
-        regions.values().forEach(region -> Regions.free(region.address, region.byteCount));
+        regions.forEach(region -> Regions.free(region.address, region.byteCount));
         regions.clear();
         usedBytes.set(0);
         reservedBytes.set(0);
     }
 
     private Region findRegion(long block) {
-        return regions.floorEntry(block).getValue();
+        // A block never starts at the address of its region.
+        return regions.get(~searchRegions(block) - 1);
+    }
+
+    private int searchRegions(long address) {
+        return Arrays.binarySearch(regionAddresses, 0, regions.size(), address);
     }
 
     private void addUsedBytes(Region region, long byteCount) {
@@ -297,7 +312,9 @@ final class BlockAllocator {
 
     private void removeRegion(Region region) {
         setEvacuated(region, false);
-        regions.remove(region.address);
+        int index = searchRegions(region.address);
+        regions.remove(index);
+        System.arraycopy(regionAddresses, index + 1, regionAddresses, index, regions.size() - index);
         reservedBytes.addAndGet(-region.byteCount);
         offerSpareRegion(region);
     }

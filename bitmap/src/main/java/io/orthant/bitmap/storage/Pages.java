@@ -18,8 +18,11 @@ final class Pages {
     /** Inline rows take multiples of this many bytes, so that most adds move no other tag. */
     private static final int INLINE_UNIT_BYTES = 16;
 
-    /** A page that grows gets this fraction of spare capacity. */
+    /** A page that grows gets this fraction of spare capacity, plus its size up to {@link #MAX_DOUBLED_BYTES}. */
     private static final int SPARE_DIVISOR = 32;
+
+    /** With less, a load moved a page for almost every tag, and its threads waited for the allocator's lock. */
+    private static final int MAX_DOUBLED_BYTES = 320;
 
     private static final int MIN_SPARE_BYTES = 32;
 
@@ -145,9 +148,9 @@ final class Pages {
             }
         }
         int length = oldLength + distance;
-        int spareBytes = length / SPARE_DIVISOR + MIN_SPARE_BYTES;
+        int spareBytes = length / SPARE_DIVISOR + Math.clamp(length, MIN_SPARE_BYTES, MAX_DOUBLED_BYTES);
         long capacity = heap.getCapacity(page);
-        boolean isMoved = length > capacity || capacity - length > 4L * spareBytes;
+        boolean isMoved = length > capacity || capacity - length > 2L * spareBytes;
         long target = isMoved ? heap.allocate(length + spareBytes) : page;
         Native.copy(target + offset + distance, page + offset, oldLength - offset);
         NativeHeap.setLength(target, length);
