@@ -9,17 +9,17 @@ import io.orthant.bitmap.storage.RangeVersion;
 import io.orthant.server.coordinator.read.export.PinnedRange;
 import io.orthant.server.coordinator.read.fanout.FanOut;
 import io.orthant.server.coordinator.write.protocol.WriteOptions;
-import io.orthant.server.simulated.ReplicaData;
 import io.orthant.server.simulated.Simulation;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
-/** Pins may hold 16 MiB. A version with 30,000 tags has a list of 120 KB, which each new tag replaces. */
+/** Pins may hold 16 MiB. The deleted rows of 15 tiles take 120 KB, which a deletion in each tile replaces. */
 class PinHeapTest {
     private static final int PIN_COUNT = 200;
+    private static final long USER_COUNT = 15L * IdSet.CHUNK_SIZE;
 
     private final ReadCluster cluster = new ReadCluster(1, 1, FanOut.DEFAULT, false, 0, 96 << 20);
     private final Simulation simulation = cluster.simulation;
@@ -27,9 +27,8 @@ class PinHeapTest {
 
     @Test
     void releasesTheOldestPinsOnlyIfTheyHoldTooMuchHeapOfTheirOwn() {
-        UpdateBatch.Builder batch = new UpdateBatch.Builder();
-        IntStream.range(0, 30_000).forEach(index -> batch.append(UpdateBatch.Kind.ADD, "t" + index, IdSet.of(1)));
-        simulation.awaitResult(node.writes().update(batch.build(), WriteOptions.withTimeout(Duration.ofSeconds(30))));
+        update(UpdateBatch.Kind.ADD, "t", 0, 1);
+        update(UpdateBatch.Kind.DELETE_USERS, UpdateBatch.NO_TAG, 0, 16);
 
         assertThat(listSurvivingPins(false)).hasSize(PIN_COUNT);
         assertThat(listSurvivingPins(true))
@@ -38,12 +37,23 @@ class PinHeapTest {
                 .doesNotContain(0);
     }
 
-    private List<Integer> listSurvivingPins(boolean addsTags) {
+    private void update(UpdateBatch.Kind kind, String tag, long firstId, long stride) {
+        long[] userIds = LongStream.iterate(firstId, id -> id < USER_COUNT, id -> id + stride)
+                .toArray();
+        UpdateBatch batch =
+                new UpdateBatch.Builder().append(kind, tag, IdSet.of(userIds)).build();
+        simulation.awaitResult(node.writes().update(batch, WriteOptions.withTimeout(Duration.ofSeconds(30))));
+    }
+
+    private List<Integer> listSurvivingPins(boolean deletesUsers) {
         List<PinnedRange> pins = new ArrayList<>();
         for (int index = 0; index < PIN_COUNT; index++) {
-            cluster.addUsers(addsTags ? "new" + index : "t0", index);
+            if (deletesUsers) {
+                update(UpdateBatch.Kind.DELETE_USERS, UpdateBatch.NO_TAG, 16L * index + 1, IdSet.CHUNK_SIZE);
+            } else {
+                update(UpdateBatch.Kind.ADD, "new" + index, 2, USER_COUNT);
+            }
             pins.addAll(simulation.awaitResult(node.queries().pinRanges(EVERYWHERE)));
-            ReplicaData.getData(node.replicas().findReplica(0)).hasTagWithPrefix("t");
         }
         List<Integer> indexes = new ArrayList<>();
         for (int index = 0; index < PIN_COUNT; index++) {
