@@ -3,6 +3,7 @@ package io.orthant.server.coordinator.write;
 import static io.orthant.server.coordinator.write.FakeCluster.RANGE_SIZE;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.orthant.bitmap.ids.IdSet;
 import io.orthant.bitmap.ids.UpdateBatch;
@@ -11,6 +12,7 @@ import io.orthant.client.OrthantException;
 import io.orthant.server.coordinator.write.FakeCluster.FakeRange;
 import io.orthant.server.coordinator.write.protocol.WriteMessages;
 import io.orthant.server.coordinator.write.protocol.WriteOptions;
+import io.orthant.server.simulated.SimulatedProcess;
 import io.orthant.server.simulated.Simulation;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -117,6 +119,40 @@ class UpdateAdmissionTest {
         simulation.runFor(Duration.ofSeconds(20));
 
         outcomes.assertAllSucceeded(5 * 200, 700);
+    }
+
+    @Test
+    void pauseOfTheEntryNodeIsNoOverload() {
+        startCluster(false);
+        entries = List.of(cluster.coordinators.get("n3"));
+        SimulatedProcess entry = cluster.machines.get("n3").findProcess();
+        cluster.getRange(0).commitNanos = MILLISECONDS.toNanos(100);
+        simulation.schedule(MILLISECONDS.toNanos(200), entry::pause);
+        simulation.schedule(MILLISECONDS.toNanos(2700), entry::resume);
+
+        Outcomes outcomes = scheduleLoad(0, 4, 200, 0);
+        simulation.runFor(Duration.ofSeconds(8));
+
+        outcomes.assertAllSucceeded(4 * 200, 4000);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+    void refusesUnparsedRequestsUnlessOnlyOneRangeIsStalled(boolean usesRelays, boolean isStalled) {
+        startCluster(usesRelays);
+        entries = List.of(entries.getFirst());
+        cluster.getRange(0).serviceNanos = MILLISECONDS.toNanos(1000 / CAPACITY);
+        cluster.getRange(0).commitNanos = MILLISECONDS.toNanos(isStalled ? 60_000 : 2);
+        var _ = scheduleLoad(0, 6, 5 * CAPACITY, ALL_RANGES);
+        simulation.runFor(Duration.ofSeconds(5));
+
+        int refusalCount = 0;
+        for (int index = 0; index < 100; index++) {
+            simulation.runFor(Duration.ofMillis(7));
+            refusalCount += catchThrowable(() -> entries.getFirst().checkCapacity(0)) == null ? 0 : 1;
+        }
+
+        assertThat(refusalCount).isBetween(isStalled ? 0 : 50, isStalled ? 0 : 100);
     }
 
     @Test

@@ -61,7 +61,7 @@ final class AdmissionQueue {
     final class Ticket implements Permit {
         private final Supplier<List<IdInterval>> intervalSupplier;
         private final long cost;
-        private final long arrivalNanos = loop.getNanoTime();
+        private final long arrivalNanos = readClock();
         private final long timeoutNanos;
         private final Consumer<@Nullable Permit> callback;
         private @Nullable Tickets state;
@@ -102,6 +102,10 @@ final class AdmissionQueue {
             if (isStarted() && completion != Completion.OTHER) {
                 adjustWindow(this, completion == Completion.SUCCESS);
             }
+            if (!lateIntervals.isEmpty() && completion != Completion.TIMEOUT) {
+                // The ranges answer again, so waiting for them is worthwhile.
+                blocked.overloadEndNanos = readClock();
+            }
             setLateIntervals(List.of());
             moveTo(null);
             startWaitingTickets();
@@ -134,7 +138,7 @@ final class AdmissionQueue {
                 state.cost -= cost;
             }
             state = nextState;
-            stateStartNanos = loop.getNanoTime();
+            stateStartNanos = readClock();
             if (state != null) {
                 state.members.add(this);
                 state.cost += cost;
@@ -162,6 +166,8 @@ final class AdmissionQueue {
 
     private boolean isCheckScheduled;
     private boolean isStarting;
+    private long lastReadNanos;
+    private long pausedNanos;
 
     /** Until then, a request has recently bypassed the window, so others may too. */
     private long bypassEndNanos;
@@ -177,6 +183,7 @@ final class AdmissionQueue {
         this.minWindowCount = minWindowCount;
         this.maxBlockedCost = maxBlockedCost;
         long now = loop.getNanoTime();
+        lastReadNanos = now;
         waiting.overloadEndNanos = now;
         blocked.overloadEndNanos = now;
         bypassEndNanos = now;
@@ -205,7 +212,7 @@ final class AdmissionQueue {
         } else if (waiting.members.isEmpty() && hasRoom()) {
             startTicket(ticket, running);
         } else if (canBypass(ticket)) {
-            bypassEndNanos = loop.getNanoTime() + OVERLOAD_NANOS;
+            bypassEndNanos = readClock() + OVERLOAD_NANOS;
             startTicket(ticket, bypassing);
         } else if (isQueueFull()) {
             refuseExcess(ticket, waiting);
@@ -217,9 +224,19 @@ final class AdmissionQueue {
         return ticket;
     }
 
+    /** Returns a time that stands still during a pause of this node, which says nothing about the load. */
+    private long readClock() {
+        long now = loop.getNanoTime();
+        if (isCheckScheduled && now - lastReadNanos > TARGET_DELAY_NANOS) {
+            pausedNanos += now - lastReadNanos;
+        }
+        lastReadNanos = now;
+        return now - pausedNanos;
+    }
+
     /** In one round trip, the window doubles if there is no queue delay, and shrinks by the factor that would remove an excess. */
     private void adjustWindow(Ticket ticket, boolean hasSucceeded) {
-        long latencyNanos = loop.getNanoTime() - ticket.startNanos;
+        long latencyNanos = readClock() - ticket.startNanos;
         long sampleNanos = Math.min(latencyNanos, MAX_IDLE_LATENCY_NANOS);
         if (hasSucceeded && (ticket.hasStartedIdle || sampleNanos < idleLatencyNanos)) {
             idleLatencyNanos += (sampleNanos - idleLatencyNanos) / LATENCY_SAMPLE_DIVISOR;
@@ -233,7 +250,9 @@ final class AdmissionQueue {
         // One more request per round trip lets the windows of several entry nodes converge to equal shares.
         double change =
                 cost / windowCost - excessNanos / (double) (excessNanos > 0 ? latencyNanos : TARGET_DELAY_NANOS);
-        if (change < 0 || 2 * running.cost >= windowCost) {
+        // An unused window grows only to the size at which the present throughput would have the target delay.
+        double headroom = (double) (idleLatencyNanos + TARGET_DELAY_NANOS) / (double) (1 + recentLatencyNanos);
+        if (change < 0 || (double) running.cost * Math.max(2, headroom) >= windowCost) {
             windowCost += cost * change;
         }
     }
@@ -243,7 +262,7 @@ final class AdmissionQueue {
     }
 
     private boolean isOverloaded(Tickets queue) {
-        return loop.getNanoTime() - queue.overloadEndNanos < 0;
+        return readClock() - queue.overloadEndNanos < 0;
     }
 
     private boolean isQueueFull() {
@@ -251,7 +270,7 @@ final class AdmissionQueue {
     }
 
     private void updateFullness() {
-        isFull = isQueueFull() && loop.getNanoTime() - bypassEndNanos >= 0;
+        isFull = isQueueFull() && readClock() - bypassEndNanos >= 0;
     }
 
     private boolean isBlocked(Ticket ticket) {
@@ -286,7 +305,7 @@ final class AdmissionQueue {
     }
 
     private void refuseExcess(Ticket ticket, Tickets queue) {
-        queue.overloadEndNanos = loop.getNanoTime() + OVERLOAD_NANOS;
+        queue.overloadEndNanos = readClock() + OVERLOAD_NANOS;
         refuseTicket(ticket);
     }
 
@@ -296,7 +315,7 @@ final class AdmissionQueue {
     }
 
     private void startTicket(Ticket ticket, Tickets state) {
-        ticket.startNanos = loop.getNanoTime();
+        ticket.startNanos = readClock();
         ticket.hasStartedIdle = running.members.size() + late.members.size() < minWindowCount.getAsInt();
         ticket.grant = new Grant(idleLatencyNanos + 2 * TARGET_DELAY_NANOS, recentLatencyNanos);
         ticket.moveTo(state);
@@ -329,8 +348,8 @@ final class AdmissionQueue {
     }
 
     private void checkTickets() {
+        long now = readClock();
         isCheckScheduled = false;
-        long now = loop.getNanoTime();
         boolean hasTickets = false;
         for (Tickets state : List.of(late, running, bypassing, blocked, waiting)) {
             for (Ticket ticket : List.copyOf(state.members)) {
@@ -351,7 +370,7 @@ final class AdmissionQueue {
         if (ticket.isStarted()) {
             // The entry node may have failed, or its messages may be lost.
             if (ageNanos > ticket.timeoutNanos) {
-                ticket.release(Completion.OTHER);
+                ticket.release(Completion.TIMEOUT);
             } else if (!state.equals(late) && now - ticket.startNanos > ticket.grant.lateNanos() + TARGET_DELAY_NANOS) {
                 ticket.moveTo(late);
             }
