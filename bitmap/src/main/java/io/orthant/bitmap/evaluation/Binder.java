@@ -143,7 +143,7 @@ final class Binder implements Operation {
 
     private boolean exceedsOwnRegister(Frame frame) {
         int digitCount = frame instanceof GroupFrame group ? group.getMaxPartialDigitCount() : 1;
-        return frame.byteCount > MAX_REGISTERS_BY_BYTES * digitCount * Workspace.computeStride(pass.getTileCount());
+        return frame.byteCount > Workspace.computeStride(pass.getTileCount()) * digitCount * MAX_REGISTERS_BY_BYTES;
     }
 
     private Frame createFrame(Term term) {

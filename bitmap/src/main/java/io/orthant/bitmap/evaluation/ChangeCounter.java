@@ -241,7 +241,7 @@ final class ChangeCounter {
             workspace = binder.pass.workspace;
             maxCost = Math.min(
                     Costs.SLICE,
-                    tagCount * 2 * Costs.OPEN + version.getTileCount() * (SCAN_COST + tagCount * SCAN_COST_PER_TAG));
+                    2 * Costs.OPEN * tagCount + version.getTileCount() * (SCAN_COST + tagCount * SCAN_COST_PER_TAG));
         }
 
         OptionalLong computeChange() {
@@ -312,10 +312,11 @@ final class ChangeCounter {
                 return null;
             }
             long rowList = listRows(indexes);
-            node.markRows(rowList, indexes.length, 0, version.getTileCount());
+            long marks = workspace.allocateMarks(indexes.length);
+            node.markRows(rowList, marks, indexes.length, 0, version.getTileCount());
             byte[] states = new byte[indexes.length];
             for (int index = 0; index < states.length; index++) {
-                states[index] = (byte) (Memory.getInt(rowList, index) >> 31 & (IS_MEMBER | WAS_MEMBER));
+                states[index] = (byte) (-Memory.getInt(marks, index) & (IS_MEMBER | WAS_MEMBER));
             }
             return states;
         }
@@ -369,19 +370,24 @@ final class ChangeCounter {
         private long @Nullable [] countTags(int[] tagIds, int[] indexes) {
             workspace.cost += (long) tagIds.length * indexes.length * Costs.BITSET_PROBE;
             long rowList = listRows(indexes);
+            long marks = workspace.allocateMarks(indexes.length);
             long[] counts = new long[indexes.length];
-            for (int index = 0; index < tagIds.length; index++) {
-                if (workspace.cost > maxCost) {
-                    return null;
+            Operand[] tags = new Operand[Math.min(Workspace.BATCH_TAGS, tagIds.length)];
+            for (int from = 0; from < tagIds.length; from += tags.length) {
+                int batchCount = Math.min(tags.length, tagIds.length - from);
+                System.arraycopy(tagIds, from, workspace.tagIds, 0, batchCount);
+                workspace.prefetchTags(version, batchCount);
+                int openCount = 0;
+                for (int index = from; index < from + batchCount; index++) {
+                    if (workspace.cost > maxCost) {
+                        return null;
+                    }
+                    tags[openCount] = workspace.openTag(version, tagIds[index]);
+                    openCount += tags[openCount].isEmpty(0) ? 0 : 1;
                 }
-                if (index % Workspace.BATCH_TAGS == 0) {
-                    int batchCount = Math.min(Workspace.BATCH_TAGS, tagIds.length - index);
-                    System.arraycopy(tagIds, index, workspace.tagIds, 0, batchCount);
-                    workspace.prefetchTags(version, batchCount);
-                }
-                Operand tag = workspace.openTag(version, tagIds[index]);
-                if (!tag.isEmpty(0)) {
-                    tag.addCounts(counts, rowList);
+                workspace.prefetchSearches(tags, openCount, rowList, indexes.length);
+                for (int index = 0; index < openCount; index++) {
+                    tags[index].addCounts(counts, rowList, marks);
                 }
             }
             return counts;

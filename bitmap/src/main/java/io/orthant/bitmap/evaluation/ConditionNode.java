@@ -1,7 +1,7 @@
 package io.orthant.bitmap.evaluation;
 
 import io.orthant.bitmap.kernel.Bitsets;
-import io.orthant.bitmap.kernel.RowLists;
+import io.orthant.bitmap.kernel.Memory;
 
 /** A {@link Condition}. Its intersection always gives it candidates, which are members of a tag. */
 final class ConditionNode extends Node {
@@ -30,10 +30,10 @@ final class ConditionNode extends Node {
     }
 
     @Override
-    void markRows(long rows, int rowCount, int fromTile, int toTile) {
+    void markRows(long rows, long marks, int rowCount, int fromTile, int toTile) {
         for (int index = 0; index < rowCount; index++) {
-            if (filter.testRow(RowLists.getRow(rows, index))) {
-                RowLists.markRow(rows, index);
+            if (filter.testRow(Memory.getInt(rows, index))) {
+                Memory.putInt(marks, index, 1);
             }
         }
         workspace.cost += rowCount * probeCost;

@@ -12,6 +12,8 @@ record CostEstimator(RangeVersion version) {
     /** Per list of names, and per matcher. */
     private static final int MAX_SAMPLED_TAGS = 16;
 
+    private static final int MAX_SAMPLED_MATCHERS = 4;
+
     long estimateTerm(Term term) {
         long cost = version.getTileCount() * Costs.SCRATCH_TILE;
         switch (term) {
@@ -22,8 +24,9 @@ record CostEstimator(RangeVersion version) {
             }
             case Term.Group group -> {
                 long tagCost = estimateNamedTags(group.tags());
-                for (Expression.TagMatcher matcher : group.matchers()) {
-                    tagCost += estimateMatches(matcher);
+                int sampleCount = Math.min(group.matchers().size(), MAX_SAMPLED_MATCHERS);
+                for (Expression.TagMatcher matcher : group.matchers().subList(0, sampleCount)) {
+                    tagCost += estimateMatches(matcher) * group.matchers().size() / sampleCount;
                 }
                 cost += group.isUnion() ? tagCost : tagCost * 3 / 2;
                 for (Term subterm : group.subterms()) {

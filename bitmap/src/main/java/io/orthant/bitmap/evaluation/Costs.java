@@ -19,6 +19,9 @@ final class Costs {
     /** Finding the tags of a pattern or a tag range. */
     static final long NAME_SEARCH = 200;
 
+    /** Per tag that it selects in the node. The result is usually cached, but a slice must also end if it is not. */
+    static final long SELECTED_NAME = 50;
+
     /** Reading and decoding a cold tag's record. */
     static final long COLD_LOAD = 50_000;
 

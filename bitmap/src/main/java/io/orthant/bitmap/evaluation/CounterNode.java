@@ -2,6 +2,7 @@ package io.orthant.bitmap.evaluation;
 
 import io.orthant.bitmap.kernel.BitCounters;
 import io.orthant.bitmap.kernel.Bitsets;
+import io.orthant.bitmap.kernel.Memory;
 import io.orthant.bitmap.kernel.RowLists;
 import io.orthant.bitmap.kernel.ValueLists;
 import java.util.Arrays;
@@ -75,11 +76,11 @@ final class CounterNode extends GroupNode {
     }
 
     @Override
-    void markRows(long rows, int rowCount, int fromTile, int toTile) {
+    void markRows(long rows, long marks, int rowCount, int fromTile, int toTile) {
         long[] sums = countOperands(rows, rowCount, fromTile, toTile);
         for (int index = 0; index < rowCount; index++) {
             if (Term.Group.acceptsCount(threshold, sums[index])) {
-                RowLists.markRow(rows, index);
+                Memory.putInt(marks, index, 1);
             }
         }
     }
@@ -87,17 +88,17 @@ final class CounterNode extends GroupNode {
     /** Returns for each row how many operands have it. */
     private long[] countOperands(long rows, int rowCount, int fromTile, int toTile) {
         long position = workspace.scratch.getPosition();
-        long copy = workspace.allocateRows(rowCount);
-        RowLists.copyRows(copy, rows, rowCount);
+        long marks = workspace.allocateMarks(rowCount);
         long[] sums = new long[rowCount];
+        workspace.prefetchSearches(enumerated, enumerated.length, rows, rowCount);
         for (Operand[] operands : new Operand[][] {bitsets, runs, enumerated}) {
             for (Operand operand : operands) {
-                operand.addCounts(sums, copy);
+                operand.addCounts(sums, rows, marks);
             }
         }
         for (Node subterm : subterms) {
-            subterm.markRows(copy, rowCount, fromTile, toTile);
-            RowLists.addMarks(sums, copy, 1);
+            subterm.markRows(rows, marks, rowCount, fromTile, toTile);
+            RowLists.addMarks(sums, marks, 1);
         }
         workspace.cost += rowCount * probeCost;
         workspace.scratch.releaseTo(position);

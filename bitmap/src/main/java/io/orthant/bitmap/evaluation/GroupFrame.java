@@ -24,6 +24,9 @@ final class GroupFrame extends Binder.Frame {
     /** The plan has prefetched this many named tags of each group. */
     static final int LEADING_TAG_COUNT = 8;
 
+    /** Counting the tags of more would leave no chance to pause. */
+    private static final int MAX_COUNTED_MATCHERS = 2;
+
     private static final Node[] NO_NODES = {};
     private static final TagIterator NO_TAGS = _ -> -1;
 
@@ -54,7 +57,9 @@ final class GroupFrame extends Binder.Frame {
 
     static GroupFrame ofTerm(Pass pass, Term.Group group, StoredSets.@Nullable Reader storedSets) {
         GroupFrame frame = new GroupFrame(pass, group, group, storedSets);
-        frame.isUnreachable = group.threshold() > 1 && frame.countMaxOperands() < group.threshold();
+        frame.isUnreachable = group.threshold() > 1
+                && group.matchers().size() <= MAX_COUNTED_MATCHERS
+                && frame.countMaxOperands() < group.threshold();
         return frame;
     }
 
@@ -174,9 +179,7 @@ final class GroupFrame extends Binder.Frame {
     }
 
     private TagIterator iterateMatches(Expression.TagMatcher matcher) {
-        TagDictionary dictionary = pass.version.getTagDictionary();
-        TagSelection selection = dictionary.selectTags(matcher);
-        pass.workspace.cost += Costs.NAME_SEARCH;
+        TagSelection selection = pass.workspace.selectTags(pass.version, matcher);
         return storedSets != null && TagBlocks.isStorable(selection.getTagCount())
                 ? new TagCover(
                         this, storedSets, storedSets.provideBlocks(matcher, selection), 0, !group.isUnion(), true)

@@ -1,5 +1,6 @@
 package io.orthant.bitmap.evaluation;
 
+import io.orthant.bitmap.kernel.Bitsets;
 import io.orthant.bitmap.storage.TagView;
 import java.util.Arrays;
 
@@ -35,7 +36,10 @@ abstract class GroupNode extends Node {
             if (operand.isEnumerated()) {
                 enumeratedCount += elementCount;
             } else {
-                cardinality += operand.estimateCardinality(pass.fromTile, elementCount);
+                long memberCount = operand.estimateCardinality(pass.fromTile, elementCount);
+                cardinality += memberCount;
+                long rowCount = Math.min(memberCount, (long) pass.getTileCount() * Bitsets.BITS);
+                scanCost += operand.encoding == TagView.RUNS ? rowCount * Costs.BITSET_TILE / Bitsets.BITS : 0;
             }
             scanCost += estimateScanCost(operand, elementCount);
             probeCost += operand.encoding == TagView.BITSET ? operand.count * Costs.BITSET_PROBE : Costs.SEARCH;

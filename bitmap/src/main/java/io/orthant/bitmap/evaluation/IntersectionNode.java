@@ -99,11 +99,11 @@ final class IntersectionNode extends Node {
     }
 
     @Override
-    void markRows(long rows, int rowCount, int fromTile, int toTile) {
+    void markRows(long rows, long marks, int rowCount, int fromTile, int toTile) {
         long position = workspace.scratch.getPosition();
         long subset = workspace.allocateRows(rowCount);
         RowLists.copyRows(subset, rows, rowCount);
-        RowLists.markSubset(rows, rowCount, subset, filterRows(subset, rowCount, 0, fromTile, toTile));
+        RowLists.markSubset(rows, marks, rowCount, subset, filterRows(subset, rowCount, 0, fromTile, toTile));
         workspace.scratch.releaseTo(position);
     }
 
@@ -215,10 +215,11 @@ final class IntersectionNode extends Node {
 
     /** Keeps the rows that pass the factors from {@code from} on, and returns their count. */
     private int filterRows(long rows, int rowCount, int from, int fromTile, int toTile) {
+        long marks = workspace.allocateMarks(rowCount);
         int count = rowCount;
         for (int index = from; index < factors.length && count > 0; index++) {
-            factors[index].node.markRows(rows, count, fromTile, toTile);
-            count = RowLists.retainRows(rows, count, !factors[index].isExcluded);
+            factors[index].node.markRows(rows, marks, count, fromTile, toTile);
+            count = RowLists.retainRows(rows, marks, count, !factors[index].isExcluded);
         }
         return count;
     }

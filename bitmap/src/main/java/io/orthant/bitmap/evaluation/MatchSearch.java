@@ -28,9 +28,7 @@ final class MatchSearch implements Operation {
             return false;
         }
         if (tags == null) {
-            tags = new SelectedTags(
-                    workspace, version, version.getTagDictionary().selectTags(matchers.get(index)));
-            workspace.cost += Costs.NAME_SEARCH;
+            tags = new SelectedTags(workspace, version, workspace.selectTags(version, matchers.get(index)));
         }
         int count = tags.readTagIds(tagId);
         workspace.cost += Costs.OPEN;

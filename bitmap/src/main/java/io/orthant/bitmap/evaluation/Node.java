@@ -119,7 +119,7 @@ abstract class Node {
     abstract void writeSpan(long target, int fromTile, int toTile, Candidates candidates);
 
     /** Marks the members among {@code rows}, which lie in the given tiles, and keeps the earlier marks. */
-    abstract void markRows(long rows, int rowCount, int fromTile, int toTile);
+    abstract void markRows(long rows, long marks, int rowCount, int fromTile, int toTile);
 
     /** Returns the number of bitsets per tile that {@link #writePartialResult} writes. */
     int getPartialDigitCount() {

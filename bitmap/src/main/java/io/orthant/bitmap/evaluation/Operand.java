@@ -144,21 +144,28 @@ final class Operand {
     }
 
     /** Marks the members among {@code rows}; see {@link RowLists}. Of a count, it reads the lowest digit. */
-    void markMembers(long rows, int rowCount) {
+    void markMembers(long rows, long marks, int rowCount) {
         switch (encoding) {
-            case TagView.BITSET -> RowLists.markInBitset(rows, rowCount, address, tileCount);
-            case TagView.LIST -> RowLists.markInList(rows, rowCount, address, endsOrStride, values, tileCount);
-            default -> RowLists.markInRuns(rows, rowCount, address, count, getStride());
+            case TagView.BITSET -> RowLists.markInBitset(rows, marks, rowCount, address, tileCount);
+            case TagView.LIST -> RowLists.markInList(rows, marks, rowCount, address, endsOrStride, values, tileCount);
+            default -> RowLists.markInRuns(rows, marks, rowCount, address, count, getStride());
         }
     }
 
-    /** Adds the count of each row to its sum. No row may be marked. */
-    void addCounts(long[] sums, long rows) {
-        markMembers(rows, sums.length);
-        RowLists.addMarks(sums, rows, 1);
+    /** See {@link RowLists#prefetchSearches}. */
+    int prefetchSearches(long rows, int rowCount) {
+        return encoding == TagView.LIST
+                ? RowLists.prefetchSearches(rows, rowCount, address, endsOrStride, values, tileCount)
+                : 0;
+    }
+
+    /** Adds the count of each row to its sum. The marks must be clear, and stay so. */
+    void addCounts(long[] sums, long rows, long marks) {
+        markMembers(rows, marks, sums.length);
+        RowLists.addMarks(sums, marks, 1);
         for (int digit = 1; encoding == TagView.BITSET && digit < count; digit++) {
-            RowLists.markInBitset(rows, sums.length, address + digit * endsOrStride, tileCount);
-            RowLists.addMarks(sums, rows, 1L << digit);
+            RowLists.markInBitset(rows, marks, sums.length, address + digit * endsOrStride, tileCount);
+            RowLists.addMarks(sums, marks, 1L << digit);
         }
     }
 

@@ -5,7 +5,7 @@ import io.orthant.bitmap.expression.Expression;
 import io.orthant.bitmap.expression.Operator;
 import io.orthant.bitmap.expression.Quantity;
 import io.orthant.bitmap.kernel.Bitsets;
-import io.orthant.bitmap.kernel.RowLists;
+import io.orthant.bitmap.kernel.Memory;
 import io.orthant.bitmap.kernel.ValueTotals;
 import io.orthant.bitmap.storage.RangeVersion;
 import io.orthant.bitmap.storage.TagKey;
@@ -181,7 +181,7 @@ final class QuantityReader {
     private void addOnes(TileSums target, Operand tag, int tile) {
         if (tag.isEnumerated()) {
             for (int index = tag.appendRows(rows, 0, tile, tile + 1) - 1; index >= 0; index--) {
-                target.addOne((char) RowLists.getRow(rows, index));
+                target.addOne((char) Memory.getInt(rows, index));
             }
         } else if (tag.encoding == TagView.BITSET) {
             target.addOnes(tag.getBitset(tile));

@@ -165,17 +165,18 @@ final class StoredSet {
                 Memory.putInt(rows, count++, edits.getRow());
             }
         }
+        long marks = workspace.allocateMarks(count);
         for (int tagId : tagIds) {
             if (version.isCold(tagId)) {
                 return -1;
             }
             Operand tag = workspace.openTag(version, tagId);
             if (!tag.isEmpty(0)) {
-                tag.markMembers(rows, count);
+                tag.markMembers(rows, marks, count);
                 workspace.cost += count * Costs.SEARCH;
             }
         }
-        return RowLists.retainRows(rows, count, false);
+        return RowLists.retainRows(rows, marks, count, false);
     }
 
     private void applyEdits(EditCursor edits, long removedRows, int removedCount) {
@@ -189,7 +190,7 @@ final class StoredSet {
             }
         }
         for (int index = 0; index < removedCount; index++) {
-            Bitsets.clearBit(digits.address, RowLists.getRow(removedRows, index));
+            Bitsets.clearBit(digits.address, Memory.getInt(removedRows, index));
         }
     }
 

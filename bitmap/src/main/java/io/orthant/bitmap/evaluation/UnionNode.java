@@ -11,9 +11,6 @@ final class UnionNode extends GroupNode {
     /** From this many bitsets on, uniting them in the block is no slower than clearing it and streaming them later. */
     private static final int MIN_UNITED_BITSETS = 3;
 
-    /** Longer lists are not worth loading whole for the few cache lines that each search reads. */
-    private static final int PREFETCHED_VALUES_PER_ROW = 64;
-
     /** A fuller Bloom filter passes too many rows. */
     private static final int MAX_FILTER_VALUES = Bitsets.BITS / 4;
 
@@ -41,10 +38,7 @@ final class UnionNode extends GroupNode {
 
     /** Writes the members, once for each operand that has them, and returns their count. */
     int appendRows(long rows, int fromTile, int toTile) {
-        for (Operand operand : enumerated) {
-            operand.requestValues(workspace.prefetcher, fromTile, toTile);
-        }
-        workspace.prefetcher.loadExtents();
+        loadValues(fromTile, toTile);
         int count = 0;
         for (Operand operand : enumerated) {
             count = operand.appendRows(rows, count, fromTile, toTile);
@@ -123,20 +117,27 @@ final class UnionNode extends GroupNode {
     }
 
     @Override
-    void markRows(long rows, int rowCount, int fromTile, int toTile) {
+    void markRows(long rows, long marks, int rowCount, int fromTile, int toTile) {
         for (Operand bitset : bitsets) {
-            bitset.markMembers(rows, rowCount);
+            bitset.markMembers(rows, marks, rowCount);
         }
         for (Operand operand : runs) {
-            operand.markMembers(rows, rowCount);
+            operand.markMembers(rows, marks, rowCount);
         }
         workspace.cost += rowCount * (bitsets.length * Costs.BITSET_PROBE + runs.length * Costs.SEARCH);
         if (enumerated.length > 0) {
-            markInLists(rows, rowCount, fromTile, toTile);
+            markInLists(rows, marks, rowCount, fromTile, toTile);
         }
         for (Node subterm : subterms) {
-            subterm.markRows(rows, rowCount, fromTile, toTile);
+            subterm.markRows(rows, marks, rowCount, fromTile, toTile);
         }
+    }
+
+    private void loadValues(int fromTile, int toTile) {
+        for (Operand operand : enumerated) {
+            operand.requestValues(workspace.prefetcher, fromTile, toTile);
+        }
+        workspace.prefetcher.loadExtents();
     }
 
     private boolean needsBlock() {
@@ -180,23 +181,19 @@ final class UnionNode extends GroupNode {
     }
 
     /** If it pays, a Bloom filter whose hash is the offset of a row in its tile discards most rows without a search. */
-    private void markInLists(long rows, int rowCount, int fromTile, int toTile) {
+    private void markInLists(long rows, long marks, int rowCount, int fromTile, int toTile) {
         long spanValueCount = valueCount * (toTile - fromTile) / pass.getTileCount();
         long searchCost = (long) rowCount * enumerated.length * Costs.SEARCH;
-        if (spanValueCount <= (long) rowCount * enumerated.length * PREFETCHED_VALUES_PER_ROW) {
-            for (Operand operand : enumerated) {
-                operand.requestValues(workspace.prefetcher, fromTile, toTile);
-            }
-            workspace.prefetcher.loadExtents();
-        }
         long filterCost = spanValueCount * Costs.VALUE + Costs.SCRATCH_TILE + 2L * rowCount * Costs.VALUE;
         if (spanValueCount > MAX_FILTER_VALUES || filterCost >= searchCost) {
+            workspace.prefetchSearches(enumerated, enumerated.length, rows, rowCount);
             for (Operand operand : enumerated) {
-                operand.markMembers(rows, rowCount);
+                operand.markMembers(rows, marks, rowCount);
             }
             workspace.cost += searchCost;
             return;
         }
+        loadValues(fromTile, toTile);
         long position = workspace.scratch.getPosition();
         long filter = workspace.allocateBitsets(1);
         Bitsets.fill(filter, 0);
@@ -204,13 +201,13 @@ final class UnionNode extends GroupNode {
             operand.scatterOffsets(filter, fromTile, toTile);
         }
         long subset = workspace.allocateRows(rowCount);
-        RowLists.copyRows(subset, rows, rowCount);
-        int subsetCount = RowLists.retainOffsets(subset, rowCount, filter);
+        int subsetCount = RowLists.selectOffsets(subset, rows, rowCount, filter);
+        long subsetMarks = workspace.allocateMarks(subsetCount);
         for (int index = 0; index < enumerated.length && subsetCount > 0; index++) {
-            enumerated[index].markMembers(subset, subsetCount);
+            enumerated[index].markMembers(subset, subsetMarks, subsetCount);
         }
         workspace.cost += filterCost + (long) subsetCount * enumerated.length * Costs.SEARCH;
-        RowLists.markSubset(rows, rowCount, subset, RowLists.retainRows(subset, subsetCount, true));
+        RowLists.markSubset(rows, marks, rowCount, subset, RowLists.retainRows(subset, subsetMarks, subsetCount, true));
         workspace.scratch.releaseTo(position);
     }
 }

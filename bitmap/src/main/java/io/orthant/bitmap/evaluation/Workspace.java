@@ -1,12 +1,15 @@
 package io.orthant.bitmap.evaluation;
 
+import io.orthant.bitmap.expression.Expression;
 import io.orthant.bitmap.kernel.BitsetUnion;
 import io.orthant.bitmap.kernel.Bitsets;
 import io.orthant.bitmap.kernel.Prefetcher;
+import io.orthant.bitmap.kernel.RowLists;
 import io.orthant.bitmap.kernel.SampleFilter;
 import io.orthant.bitmap.memory.MemoryAccount;
 import io.orthant.bitmap.memory.Scratch;
 import io.orthant.bitmap.names.TagDictionary;
+import io.orthant.bitmap.names.TagSelection;
 import io.orthant.bitmap.storage.RangeVersion;
 import io.orthant.bitmap.storage.TagView;
 import java.util.ArrayDeque;
@@ -42,7 +45,7 @@ final class Workspace implements MemoryAccount {
     private static final int PREFETCHED_LINES = 384;
 
     /** Loading this much together with a block's header saves a short list a memory latency. */
-    private static final int PREFETCHED_START_BYTES = 192;
+    private static final int PREFETCHED_START_BYTES = 256;
 
     final Scratch scratch = new Scratch();
     final BitsetUnion bitsetUnion = new BitsetUnion();
@@ -127,6 +130,13 @@ final class Workspace implements MemoryAccount {
         return scratch.allocate(rowCount * Integer.BYTES);
     }
 
+    /** Returns {@code rowCount} clear marks; see {@link RowLists}. */
+    long allocateMarks(int rowCount) {
+        long marks = allocateRows(rowCount);
+        RowLists.clearMarks(marks, rowCount);
+        return marks;
+    }
+
     /** The caller passes the result to {@link #addRegister} when the stacks are in the state that is to own it. */
     Register acquireRegister(long byteCount) {
         for (int index = 0; index < freeRegisters.size(); index++) {
@@ -157,6 +167,19 @@ final class Workspace implements MemoryAccount {
             }
         }
         prefetcher.loadExtents();
+    }
+
+    /** Loads what searching {@code rows} in the first {@code count} operands will read, with overlapping misses. */
+    void prefetchSearches(Operand[] operands, int count, long rows, int rowCount) {
+        for (int index = 0; index < count; index++) {
+            prefetchSink += operands[index].prefetchSearches(rows, rowCount);
+        }
+    }
+
+    TagSelection selectTags(RangeVersion version, Expression.TagMatcher matcher) {
+        TagSelection selection = version.getTagDictionary().selectTags(matcher);
+        cost += Costs.NAME_SEARCH + Math.min(selection.getTagCount() * Costs.SELECTED_NAME, Costs.SLICE / 2);
+        return selection;
     }
 
     /** Returns a tag, which is empty if the version lacks it. It is valid until an earlier mark is released. */

@@ -4,6 +4,7 @@ import static io.orthant.bitmap.kernel.Memory.ADDRESS_MASK;
 import static io.orthant.bitmap.kernel.Memory.ADDRESS_SPACE;
 import static io.orthant.bitmap.kernel.Memory.ORDER;
 
+import io.orthant.bitmap.IdInterval;
 import java.util.function.LongUnaryOperator;
 import jdk.incubator.vector.IntVector;
 import jdk.incubator.vector.LongVector;
@@ -13,11 +14,11 @@ import jdk.incubator.vector.VectorShape;
 import jdk.incubator.vector.VectorSpecies;
 
 /**
- * Operations on unsorted lists of 32-bit rows in scratch memory, given by address and count. The sign bit
- * <em>marks</em> a row. Marking neither branches on a match nor moves rows, so the cache misses of many rows overlap.
+ * Operations on unsorted lists of 32-bit rows in scratch memory, given by address and count. A list of <em>marks</em> has 0 or 1
+ * for each row. Marking neither branches on a match nor writes rows, so the cache misses of many rows and operands overlap.
  */
 public final class RowLists {
-    private static final int MARK = Integer.MIN_VALUE;
+    private static final int NO_ROW = -1;
 
     private static final VectorSpecies<Integer> INTS = IntVector.SPECIES_PREFERRED;
     private static final VectorSpecies<Short> SHORTS = ShortVector.SPECIES_PREFERRED;
@@ -83,67 +84,101 @@ public final class RowLists {
         return count;
     }
 
-    public static int getRow(long rows, int index) {
-        return Memory.getInt(rows, index) & ~MARK;
-    }
-
-    public static void markRow(long rows, int index) {
-        Memory.putInt(rows, index, Memory.getInt(rows, index) | MARK);
-    }
-
-    /** Copies rows without their marks. */
     public static void copyRows(long target, long rows, int count) {
         for (int index = 0; index < count; index++) {
-            Memory.putInt(target, index, Memory.getInt(rows, index) & ~MARK);
+            Memory.putInt(target, index, Memory.getInt(rows, index));
         }
     }
 
-    /** Marks the rows that remain in {@code subset}, which is a {@link #copyRows copy} that filters have shortened. */
-    public static void markSubset(long rows, int count, long subset, int subsetCount) {
+    /** Writes whole vectors, so it needs the padding of scratch memory. */
+    public static void clearMarks(long marks, int count) {
+        for (long offset = 0; offset < (long) count * Integer.BYTES; offset += INTS.vectorByteSize()) {
+            IntVector.zero(INTS).intoMemorySegment(ADDRESS_SPACE, (marks + offset) & ADDRESS_MASK, ORDER);
+        }
+    }
+
+    /** Marks the rows that remain in {@code subset}, which is a copy that filters have shortened. */
+    public static void markSubset(long rows, long marks, int count, long subset, int subsetCount) {
         for (int index = 0, subsetIndex = 0; index < count && subsetIndex < subsetCount; index++) {
-            int row = Memory.getInt(rows, index);
-            int isEqual = (((row ^ Memory.getInt(subset, subsetIndex)) & ~MARK) - 1) >>> 31;
-            Memory.putInt(rows, index, row | isEqual << 31);
+            int isEqual = ((Memory.getInt(rows, index) ^ Memory.getInt(subset, subsetIndex)) - 1) >>> 31;
+            Memory.putInt(marks, index, Memory.getInt(marks, index) | isEqual);
             subsetIndex += isEqual;
         }
     }
 
     /** Adds {@code weight} to the sum of each marked row, and clears the marks. */
-    public static void addMarks(long[] sums, long rows, long weight) {
+    public static void addMarks(long[] sums, long marks, long weight) {
         for (int index = 0; index < sums.length; index++) {
-            int row = Memory.getInt(rows, index);
-            sums[index] += weight & row >> 31;
-            Memory.putInt(rows, index, row & ~MARK);
+            sums[index] += weight & -Memory.getInt(marks, index);
+            Memory.putInt(marks, index, 0);
         }
     }
 
-    public static void markInBitset(long rows, int count, long bitset, int tileCount) {
+    public static void markInBitset(long rows, long marks, int count, long bitset, int tileCount) {
         for (int index = 0; index < count; index++) {
             int row = Memory.getInt(rows, index);
-            if ((row & ~MARK) / Bitsets.BITS < tileCount) {
-                Memory.putInt(rows, index, row | Bitsets.getBit(bitset, row & ~MARK) << 31);
+            if (row >>> IdInterval.CHUNK_BITS < tileCount) {
+                Memory.putInt(marks, index, Memory.getInt(marks, index) | Bitsets.getBit(bitset, row));
             }
         }
     }
 
-    /** Halves the sorted values of the row's tile until one vector compares the rest. */
-    public static void markInList(long rows, int count, long starts, long ends, long values, int tileCount) {
+    /**
+     * Loads the value at which {@link #markInList} starts for each row. This loop is short enough for many cache misses to overlap. The
+     * result only keeps the JIT from removing the loads.
+     */
+    public static int prefetchSearches(long rows, int count, long starts, long ends, long values, int tileCount) {
+        int sum = 0;
         for (int index = 0; index < count; index++) {
             int row = Memory.getInt(rows, index);
-            int tile = (row & ~MARK) / Bitsets.BITS;
-            if (tile < tileCount) {
-                int from = Memory.getInt(starts, tile);
-                int length = Memory.getInt(ends, tile) - from;
-                for (; length > COMPARED_VALUES; length -= length >>> 1) {
-                    int half = length >>> 1;
-                    from += half & ~(((char) row - Memory.getChar(values, from + half)) >> 31);
+            int tile = Math.min(row >>> IdInterval.CHUNK_BITS, tileCount - 1);
+            int from = Memory.getInt(starts, tile);
+            sum += Memory.getChar(
+                    values, from + ((char) row * (Memory.getInt(ends, tile) - from) >>> IdInterval.CHUNK_BITS));
+        }
+        return sum;
+    }
+
+    /**
+     * Finds the values around the row's in its tile, and compares them as one vector. Two interpolations find them if the values are
+     * spread evenly, and read one or two cache lines. Otherwise a binary search does.
+     */
+    public static void markInList(
+            long rows, long marks, int count, long starts, long ends, long values, int tileCount) {
+        for (int index = 0; index < count; index++) {
+            int row = Memory.getInt(rows, index);
+            int tile = row >>> IdInterval.CHUNK_BITS;
+            if (tile >= tileCount) {
+                continue;
+            }
+            int value = (char) row;
+            int from = Memory.getInt(starts, tile);
+            int length = Memory.getInt(ends, tile) - from;
+            if (length > COMPARED_VALUES) {
+                int guess = value * length >>> IdInterval.CHUNK_BITS;
+                guess +=
+                        (int) ((long) (value - Memory.getChar(values, from + guess)) * length >> IdInterval.CHUNK_BITS);
+                // The clamps and the test have no branch, since the JIT would compile one for each.
+                int first = guess - COMPARED_VALUES / 2;
+                first &= ~(first >> 31);
+                int excess = first + COMPARED_VALUES - length;
+                first -= excess & ~(excess >> 31);
+                int isBefore = (value - Memory.getChar(values, from + first)) & -first;
+                int isAfter = (Memory.getChar(values, from + first + COMPARED_VALUES - 1) - value) & excess;
+                if ((isBefore | isAfter) >= 0) {
+                    from += first;
+                    length = COMPARED_VALUES;
                 }
-                long address = (values + (long) from * Character.BYTES) & ADDRESS_MASK;
-                int lane = ShortVector.fromMemorySegment(SHORTS, ADDRESS_SPACE, address, ORDER)
-                        .eq((short) row)
-                        .firstTrue();
-                Memory.putInt(rows, index, row | ((lane - length) & MARK));
             }
+            for (; length > COMPARED_VALUES; length -= length >>> 1) {
+                int half = length >>> 1;
+                from += half & ~((value - Memory.getChar(values, from + half)) >> 31);
+            }
+            long address = (values + (long) from * Character.BYTES) & ADDRESS_MASK;
+            int lane = ShortVector.fromMemorySegment(SHORTS, ADDRESS_SPACE, address, ORDER)
+                    .eq((short) row)
+                    .firstTrue();
+            Memory.putInt(marks, index, Memory.getInt(marks, index) | (lane - length) >>> 31);
         }
     }
 
@@ -152,37 +187,37 @@ public final class RowLists {
      *
      * @param stride 2 if {@code bounds} has the first and last row of each run, and 1 for runs of a single row
      */
-    public static void markInRuns(long rows, int count, long bounds, int runCount, int stride) {
+    public static void markInRuns(long rows, long marks, int count, long bounds, int runCount, int stride) {
         for (int index = 0; index < count; index++) {
-            int row = Memory.getInt(rows, index) & ~MARK;
+            int row = Memory.getInt(rows, index);
             int floor = 0;
             for (int length = runCount; length > 1; length -= length >>> 1) {
                 int half = (length >>> 1) * stride;
                 floor += half & ~((row - Memory.getInt(bounds, floor + half)) >> 31);
             }
             int distances = (row - Memory.getInt(bounds, floor)) | (Memory.getInt(bounds, floor + stride - 1) - row);
-            Memory.putInt(rows, index, Memory.getInt(rows, index) | (~distances & MARK));
+            Memory.putInt(marks, index, Memory.getInt(marks, index) | ~distances >>> 31);
         }
     }
 
     /** Keeps the marked or the unmarked rows, clears the marks, and returns the new count. */
-    public static int retainRows(long rows, int count, boolean isMarked) {
-        int inversion = isMarked ? 0 : MARK;
+    public static int retainRows(long rows, long marks, int count, boolean isMarked) {
+        int inversion = isMarked ? 0 : 1;
         int keptCount = 0;
         for (int index = 0; index < count; index++) {
-            int row = Memory.getInt(rows, index);
-            Memory.putInt(rows, keptCount & ~MARK, row & ~MARK);
-            keptCount += (row ^ inversion) >>> 31;
+            Memory.putInt(rows, keptCount & Integer.MAX_VALUE, Memory.getInt(rows, index));
+            keptCount += Memory.getInt(marks, index) ^ inversion;
+            Memory.putInt(marks, index, 0);
         }
         return keptCount;
     }
 
-    /** Keeps the rows whose offset in their tile has its bit set in {@code bitset}, and returns the new count. */
-    public static int retainOffsets(long rows, int count, long bitset) {
+    /** Copies the rows whose offset in their tile has its bit set in {@code bitset}, and returns their count. */
+    public static int selectOffsets(long target, long rows, int count, long bitset) {
         int keptCount = 0;
         for (int index = 0; index < count; index++) {
             int row = Memory.getInt(rows, index);
-            Memory.putInt(rows, keptCount & ~MARK, row);
+            Memory.putInt(target, keptCount & Integer.MAX_VALUE, row);
             keptCount += Bitsets.getBit(bitset, (char) row);
         }
         return keptCount;
@@ -194,13 +229,13 @@ public final class RowLists {
         int slotMask = -1 >>> shift;
         long table = allocator.applyAsLong((slotMask + 1L) * Integer.BYTES);
         for (int slot = 0; slot <= slotMask; slot++) {
-            Memory.putInt(table, slot, MARK);
+            Memory.putInt(table, slot, NO_ROW);
         }
         int keptCount = 0;
         for (int index = 0; index < count; index++) {
             int row = Memory.getInt(rows, index);
             int slot = (row * 0x9E3779B9) >>> shift;
-            while (Memory.getInt(table, slot) != MARK && Memory.getInt(table, slot) != row) {
+            while (Memory.getInt(table, slot) != NO_ROW && Memory.getInt(table, slot) != row) {
                 slot = (slot + 1) & slotMask;
             }
             Memory.putInt(rows, keptCount, row);

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.orthant.bitmap.memory.Scratch;
 import java.util.BitSet;
 import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class KernelTest {
@@ -98,6 +99,37 @@ class KernelTest {
                 assertThat(readBitset(bitset))
                         .as("%d to %d", edges[from], edges[to])
                         .isEqualTo(expected);
+            }
+        }
+    }
+
+    /** Interpolation finds the evenly spread values, and misses the clustered ones. */
+    @Test
+    void findsEveryValueOfAListHoweverItIsSpread() {
+        long rows = scratch.allocate((long) Bitsets.BITS * Integer.BYTES);
+        long marks = scratch.allocate((long) Bitsets.BITS * Integer.BYTES);
+        long values = scratch.allocate((long) Bitsets.BITS * Character.BYTES);
+        long bounds = allocateBitset();
+        Memory.write(rows, IntStream.range(0, Bitsets.BITS).toArray(), 0, Bitsets.BITS);
+        for (int drawCount : new int[] {0, 1, 16, 32, 33, 34, 100, 1_000, 200_000}) {
+            for (double exponent : new double[] {0.05, 1, 20}) {
+                BitSet expected = new BitSet();
+                random.doubles(drawCount)
+                        .forEach(quantile -> expected.set((int) (Math.pow(quantile, exponent) * Bitsets.BITS)));
+                int[] members = expected.stream().toArray();
+                for (int index = 0; index < members.length; index++) {
+                    ValueLists.putValue(values, index, members[index]);
+                }
+                Memory.write(bounds, new int[] {0, members.length}, 0, 2);
+                RowLists.clearMarks(marks, Bitsets.BITS);
+
+                RowLists.markInList(rows, marks, Bitsets.BITS, bounds, bounds + Integer.BYTES, values, 1);
+
+                assertThat(IntStream.range(0, Bitsets.BITS)
+                                .filter(row -> Memory.getInt(marks, row) != 0)
+                                .toArray())
+                        .as("%d draws with exponent %f", drawCount, exponent)
+                        .isEqualTo(members);
             }
         }
     }
