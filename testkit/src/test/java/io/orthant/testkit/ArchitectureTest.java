@@ -51,6 +51,7 @@ class ArchitectureTest {
                             "fanout",
                             "quorum",
                             "service",
+                            "repeats",
                             "encoding",
                             "rpc",
                             "protocol"),

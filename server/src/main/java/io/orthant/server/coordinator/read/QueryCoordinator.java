@@ -39,6 +39,7 @@ import io.orthant.server.coordinator.read.protocol.JobResult;
 import io.orthant.server.coordinator.read.protocol.PinnedVersion;
 import io.orthant.server.coordinator.read.protocol.Request;
 import io.orthant.server.coordinator.read.quorum.Query;
+import io.orthant.server.coordinator.read.repeats.RepeatedCounts;
 import io.orthant.server.coordinator.read.rpc.RpcClient;
 import io.orthant.server.coordinator.read.rpc.RpcServer;
 import io.orthant.server.coordinator.read.service.AsyncSemaphore;
@@ -102,6 +103,7 @@ public final class QueryCoordinator {
     private final EventLoop loop;
     private final PinTable pins;
     private final ReplacedVersions replacedVersions;
+    private final RepeatedCounts repeats;
     private final FrameAdmission frameAdmission;
     private final JobAdmission jobAdmission;
     private final SelectService selectService;
@@ -139,8 +141,9 @@ public final class QueryCoordinator {
                 environment.metrics().counter("orthant.read.tag.retries"));
         pins = new PinTable(environment, replicas);
         replacedVersions = new ReplacedVersions(environment, replicas);
-        frameAdmission =
-                new FrameAdmission(environment, new FrameService(environment, replicas, pins, replacedVersions));
+        repeats = new RepeatedCounts(environment, transport, replicas);
+        frameAdmission = new FrameAdmission(
+                environment, new FrameService(environment, replicas, pins, replacedVersions, repeats));
         jobAdmission = new JobAdmission(environment);
         selectService = new SelectService(environment, pins);
         tagCountService = new TagCountService(environment, pins, rpc);
@@ -158,6 +161,7 @@ public final class QueryCoordinator {
         services.rpc().start(services.environment().random());
         pins.start(services.transport());
         replacedVersions.start(services.transport());
+        repeats.start();
         new RpcServer(loop, services.transport()).start((request, call) -> {
             switch (request) {
                 case Request.Frame frame -> frameAdmission.handleFrame(frame, call);

@@ -16,7 +16,8 @@ public final class ReadMessages {
             Message.RenewPin.class,
             Message.ReleasePin.class,
             Message.KeepVersions.class,
-            Message.ReleaseVersions.class);
+            Message.ReleaseVersions.class,
+            Message.ShareCounts.class);
 
     private ReadMessages() {}
 }

@@ -10,6 +10,7 @@ import io.orthant.raft.RaftLog;
 import io.orthant.server.replica.limits.DeltaBudget;
 import io.orthant.server.replica.limits.MemoryBudget;
 import io.orthant.server.replica.limits.RowLimit;
+import io.orthant.server.replica.range.AppliedPosition;
 import io.orthant.server.replica.range.Command;
 import io.orthant.server.replica.range.Operation;
 import io.orthant.server.replica.range.ProducerTable;
@@ -130,6 +131,11 @@ public final class Applier {
     @Nullable
     ViewLease tryLeaseView() {
         return lock.tryLeaseView();
+    }
+
+    @Nullable
+    AppliedPosition findPosition(long appliedIndex) {
+        return lock.findPosition(appliedIndex);
     }
 
     /** A worker may be changing the table, so the caller may only read its sizes and look up producers. */

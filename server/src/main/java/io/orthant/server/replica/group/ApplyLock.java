@@ -1,7 +1,9 @@
 package io.orthant.server.replica.group;
 
+import io.orthant.server.replica.range.AppliedPosition;
 import io.orthant.server.replica.range.ReadView;
 import io.orthant.server.replica.range.ViewLease;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -33,6 +35,12 @@ final class ApplyLock {
 
     private record Waiter(long leaderTerm, CompletableFuture<@Nullable ViewLease> lease) {}
 
+    /** Half a second of runs at the highest rate of entries. */
+    private static final int MAX_POSITION_COUNT = 64;
+
+    /** Those of the last publications, newest first. */
+    private final ArrayDeque<AppliedPosition> positions = new ArrayDeque<>(0);
+
     private State state = State.OPEN;
     private ReadView view;
     private Readers readers = new Readers();
@@ -43,6 +51,7 @@ final class ApplyLock {
 
     ApplyLock(ReadView view) {
         this.view = view;
+        recordPosition();
     }
 
     /** Returns a lease of the newest version, or null after {@link #close}. It completes later only on the thread of a publication. */
@@ -101,6 +110,7 @@ final class ApplyLock {
                 readers = new Readers();
             }
             view = newView;
+            recordPosition();
             state = State.OPEN;
             granted = takeWaiters();
             for (Waiter waiter : granted) {
@@ -125,6 +135,25 @@ final class ApplyLock {
         if (starter != null) {
             starter.run();
         }
+    }
+
+    synchronized @Nullable AppliedPosition findPosition(long appliedIndex) {
+        for (AppliedPosition position : positions) {
+            if (position.appliedIndex() == appliedIndex) {
+                return position;
+            }
+        }
+        return null;
+    }
+
+    private void recordPosition() {
+        if (positions.size() == MAX_POSITION_COUNT) {
+            positions.removeLast();
+        }
+        positions.addFirst(new AppliedPosition(
+                view.appliedIndex(),
+                view.data().getEditPosition(),
+                view.data().getTagDictionary().getEpoch()));
     }
 
     /** Takes over a reference to the data of the view. */

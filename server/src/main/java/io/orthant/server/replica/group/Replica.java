@@ -13,6 +13,7 @@ import io.orthant.server.replica.limits.MemoryBudget;
 import io.orthant.server.replica.protocol.ReplicaMessages.CommittedHistory;
 import io.orthant.server.replica.protocol.ReplicaMessages.Envelope;
 import io.orthant.server.replica.protocol.ReplicaMessages.ReplicaRemoved;
+import io.orthant.server.replica.range.AppliedPosition;
 import io.orthant.server.replica.range.Attestation;
 import io.orthant.server.replica.range.LocalReplica;
 import io.orthant.server.replica.range.LogPosition;
@@ -309,6 +310,11 @@ public final class Replica implements LocalReplica {
     @Override
     public @Nullable ViewLease tryLeaseView() {
         return applier.tryLeaseView();
+    }
+
+    @Override
+    public @Nullable AppliedPosition findPosition(long appliedIndex) {
+        return applier.findPosition(appliedIndex);
     }
 
     @Override

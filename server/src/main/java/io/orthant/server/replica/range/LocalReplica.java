@@ -63,6 +63,10 @@ public interface LocalReplica {
     @Nullable
     ViewLease tryLeaseView();
 
+    /** Returns null unless one of the last versions that this replica has published had exactly {@code appliedIndex}. */
+    @Nullable
+    AppliedPosition findPosition(long appliedIndex);
+
     /**
      * Passes the applied version, without its data, to {@code callback} once it includes {@code minimumIndex} and all that this replica
      * may have acknowledged or, unless it leads, knows to be committed; usually before this method returns. Passes null if that takes over a second,

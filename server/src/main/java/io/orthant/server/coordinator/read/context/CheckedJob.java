@@ -31,16 +31,8 @@ import org.jspecify.annotations.Nullable;
  * @param costClass the class of the first attempt
  */
 public record CheckedJob(Job job, List<Operand> operands, CheckedDays days, CostClass costClass) {
-    /** About six typical counts. */
-    private static final int MAX_CHEAP_OPERAND_COUNT = 128;
-
-    /** Hashing the users of a sample takes as long as reading this many dense tags. */
-    private static final int OPERANDS_PER_SAMPLE = 60;
-
     /** Bounds a frame, which every node parses. One expression of 10,000 names of 100 characters fits. */
     private static final int MAX_TEXT_LENGTH = ExpressionExpander.MAX_TEXT_LENGTH;
-
-    private static final int MAX_CHEAP_TEXT_LENGTH = 8 << 10;
 
     /** Near matches are optional: they cover a few tags, come from a few ranges, and do not delay the error much. */
     private static final int MAX_DESCRIBED_OPERAND_COUNT = 5;
@@ -98,23 +90,7 @@ public record CheckedJob(Job job, List<Operand> operands, CheckedDays days, Cost
         List<Operand> operands = Operand.listAll(expressions);
         CheckedDays days = CheckedDays.of(operands);
         Job job = new Job(computation, operands.size() + days.dayCount());
-        boolean isCheap = estimateCost(expressions) + job.getValueCount() <= MAX_CHEAP_OPERAND_COUNT
-                && textLength <= MAX_CHEAP_TEXT_LENGTH
-                && operands.stream().allMatch(Operand::isTag);
-        return new CheckedJob(job, operands, days, isCheap ? CostClass.NARROW : CostClass.BULK);
-    }
-
-    /** Returns the work of {@code expressions} in operands, of which each occurrence counts. */
-    private static long estimateCost(List<Expression> expressions) {
-        long cost = 0;
-        for (Expression expression : expressions) {
-            cost += switch (expression) {
-                case Expression.Sample _ -> OPERANDS_PER_SAMPLE;
-                case Expression.TagTerm _, Expression.All _ -> 1;
-                default -> estimateCost(expression.getChildren());
-            };
-        }
-        return cost;
+        return new CheckedJob(job, operands, days, CostClass.selectBySize(job.getValueCount(), textLength));
     }
 
     public CheckedJob withoutCheck() {

@@ -1,6 +1,7 @@
 package io.orthant.server.coordinator.read.protocol;
 
 import io.orthant.server.trace.StageTimes;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** What the read protocol passes to the transport. */
@@ -25,4 +26,16 @@ public sealed interface Message {
 
     /** Ends a {@link KeepVersions}. */
     record ReleaseVersions(long readerId) implements Message {}
+
+    /** Gives the other replicas of some ranges the latest results of repeated counts. */
+    record ShareCounts(List<RangeCounts> ranges) implements Message {}
+
+    /**
+     * Counts of a whole range at {@code appliedIndex}.
+     *
+     * @param words for each count, the two halves of its expression's hash, and its result
+     */
+    record RangeCounts(long rangeId, long generation, long appliedIndex, long[] words) {
+        public static final int WORDS_PER_COUNT = 3;
+    }
 }

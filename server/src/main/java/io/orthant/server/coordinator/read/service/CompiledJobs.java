@@ -11,6 +11,7 @@ import io.orthant.server.coordinator.read.protocol.Evaluation;
 import io.orthant.server.coordinator.read.protocol.Job;
 import io.orthant.server.coordinator.read.protocol.OperationDigest;
 import io.orthant.server.coordinator.read.protocol.RestoreVersions;
+import io.orthant.server.coordinator.read.repeats.CountHistory;
 import io.orthant.server.replica.range.ReadView;
 import io.orthant.server.replica.range.RestoreFence;
 import io.orthant.server.replica.range.ViewLease;
@@ -19,16 +20,25 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** The jobs of a frame, compiled once for all ranges. Any thread may call it. */
 final class CompiledJobs {
+    /** A count that is evaluated together with those of other frames. */
+    record Count(Plan plan, CountHistory history, JobCosts costs, int jobIndex, CompiledJob job) {
+        boolean admitScan(RangeVersion version) {
+            return costs.admitScan(jobIndex, job, version);
+        }
+    }
+
     private record CachedDigests(TagVersions versions, List<OperationDigest> digests) {}
 
     private record FoundOperands(TagVersions versions, long restoreVersion, boolean[] isFoundByOperand) {}
 
     private final List<CompiledJob> jobs = new ArrayList<>();
-    private final List<Plan> countPlans = new ArrayList<>();
+    private final List<Count> counts = new ArrayList<>();
+    private final JobCosts costs;
     private final int valueCount;
 
     private final int operandCount;
@@ -40,13 +50,17 @@ final class CompiledJobs {
     private volatile @Nullable CachedDigests cachedDigests;
 
     /** The coordinator has validated the expressions. */
-    CompiledJobs(List<Job> sourceJobs, PlanCache cache) {
+    CompiledJobs(List<Job> sourceJobs, JobCosts costs, PlanCache cache, Function<String, CountHistory> historyFinder) {
+        this.costs = costs;
         int totalValueCount = 0;
         int totalOperandCount = 0;
         for (Job job : sourceJobs) {
             CompiledJob compiled = cache.compileJob(job);
-            if (compiled.sharesPass()) {
-                countPlans.addAll(compiled.plans());
+            for (int index = 0;
+                    compiled.sharesPass() && index < compiled.plans().size();
+                    index++) {
+                CountHistory history = historyFinder.apply(job.getExpressions().get(index));
+                counts.add(new Count(compiled.plans().get(index), history, costs, jobs.size(), compiled));
             }
             jobs.add(compiled);
             totalOperandCount += job.operandCount();
@@ -58,9 +72,8 @@ final class CompiledJobs {
         operandCount = totalOperandCount;
     }
 
-    /** Returns the plans of the counts that the caller evaluates together with those of other frames. */
-    List<Plan> getCountPlans() {
-        return countPlans;
+    List<Count> getCounts() {
+        return counts;
     }
 
     /** Returns what the pin of the only job must keep, for the caller to release, or null if the range cannot be read. */
@@ -77,13 +90,13 @@ final class CompiledJobs {
 
     /**
      * Adds the other jobs to {@code task}; the values and missing operands of the result are complete only once {@code task} is. The results of
-     * the count plans are in {@code counts} from {@code countOffset} on.
+     * {@link #getCounts} are in {@code results} from {@code countOffset} on.
      */
     Evaluation startEvaluation(
             EvaluationTask task,
             ReadView view,
             IdInterval interval,
-            long[] counts,
+            long[] results,
             int countOffset,
             long costPerPlanNanos) {
         Map<List<Long>, ReadView> stagedViews = readsStagedCopies ? createStagedViews(task, view) : Map.of();
@@ -92,27 +105,31 @@ final class CompiledJobs {
         List<String> tagNames = List.of();
         int countIndex = countOffset;
         int valueIndex = 0;
-        for (CompiledJob compiled : jobs) {
+        for (int jobIndex = 0; jobIndex < jobs.size(); jobIndex++) {
+            CompiledJob compiled = jobs.get(jobIndex);
             RangeVersion version = getJobView(compiled, view, stagedViews).data();
             int planCount = compiled.plans().size();
             int offset = valueIndex;
             switch (compiled.job().computation()) {
                 case Computation.Count _ -> {
                     if (compiled.sharesPass()) {
-                        System.arraycopy(counts, countIndex, values, valueIndex, planCount);
+                        System.arraycopy(results, countIndex, values, valueIndex, planCount);
                         countIndex += planCount;
-                    } else {
+                    } else if (costs.admitScan(jobIndex, compiled, version)) {
                         task.addStep(
                                 Evaluator.startCounts(compiled.plans(), version, interval),
                                 ownCounts -> System.arraycopy(ownCounts, 0, values, offset, planCount));
                     }
                 }
-                case Computation.Overlap _ ->
-                    task.addStep(Evaluator.startOverlaps(compiled.plans(), version, interval), matrix -> {
-                        for (int row = 0; row < planCount; row++) {
-                            System.arraycopy(matrix[row], 0, values, offset + row * planCount, planCount);
-                        }
-                    });
+                case Computation.Overlap _ -> {
+                    if (costs.admitScan(jobIndex, compiled, version)) {
+                        task.addStep(Evaluator.startOverlaps(compiled.plans(), version, interval), matrix -> {
+                            for (int row = 0; row < planCount; row++) {
+                                System.arraycopy(matrix[row], 0, values, offset + row * planCount, planCount);
+                            }
+                        });
+                    }
+                }
                 case Computation.SuggestTags(String tag) -> tagNames = NearMatches.findInVersion(tag, version);
                 case Computation.MeasureSave _ ->
                     SaveCost.estimateHeapBytes(
@@ -150,7 +167,7 @@ final class CompiledJobs {
                 operandCheck.createMissingWords(),
                 tagNames,
                 computeDigests(view, stagedViews),
-                costPerPlanNanos * countPlans.size(),
+                costPerPlanNanos * counts.size(),
                 RestoreVersions.readVersion(view.metadata()));
     }
 

@@ -1,6 +1,7 @@
 package io.orthant.server.coordinator.read.service;
 
 import io.orthant.bitmap.IdInterval;
+import io.orthant.bitmap.evaluation.StoredSets;
 import io.orthant.server.coordinator.read.protocol.Computation;
 import io.orthant.server.coordinator.read.protocol.CostClass;
 import io.orthant.server.coordinator.read.protocol.Job;
@@ -8,6 +9,7 @@ import io.orthant.server.coordinator.read.protocol.PinnedVersion;
 import io.orthant.server.coordinator.read.protocol.Request;
 import io.orthant.server.coordinator.read.protocol.Response;
 import io.orthant.server.coordinator.read.protocol.VersionLimit;
+import io.orthant.server.coordinator.read.repeats.RepeatedCounts;
 import io.orthant.server.coordinator.read.rpc.RpcServer;
 import io.orthant.server.placement.cluster.Route;
 import io.orthant.server.replica.range.Attestation;
@@ -47,21 +49,35 @@ public final class FrameService {
     private final LocalReplicas replicas;
     private final PinTable pins;
     private final ReplacedVersions replacedVersions;
-    private final WorkerLoad load;
-    private final PlanCache planCache = new PlanCache();
+    private final CountServices services;
 
     /** By range ID, the latest interactive task, which later frames join while it waits for a worker. */
     private final Map<Long, RangeTask> latestTasks = new HashMap<>();
 
+    /** They are submitted in a later task of the loop, so that all frames of the current one join them. */
+    private final List<RangeTask> newTasks = new ArrayList<>();
+
     private int activeJobCount;
 
     public FrameService(
-            Environment environment, LocalReplicas replicas, PinTable pins, ReplacedVersions replacedVersions) {
+            Environment environment,
+            LocalReplicas replicas,
+            PinTable pins,
+            ReplacedVersions replacedVersions,
+            RepeatedCounts repeats) {
         this.environment = environment;
         this.replicas = replicas;
         this.pins = pins;
         this.replacedVersions = replacedVersions;
-        load = new WorkerLoad(environment);
+        StoredSets storedSets = new StoredSets(environment.nativeHeap());
+        environment.metrics().gauge("orthant.read.stored.sets.bytes", storedSets, StoredSets::getByteCount);
+        services = new CountServices(
+                environment.metrics(),
+                new WorkerLoad(environment),
+                new PassPacer(environment.loop(), environment.workers().getParallelism()),
+                new PlanCache(environment.heapBytes()),
+                repeats,
+                storedSets);
     }
 
     public void handleFrame(Request.Frame frame, RpcServer.ActiveCall call) {
@@ -107,13 +123,25 @@ public final class FrameService {
         }
         activeJobCount += frame.jobs().size();
         FrameWork work = new FrameWork(
-                frame, call, selectAccount(frame), evaluators.size(), environment.loop(), planCache, evaluations -> {
+                frame,
+                call,
+                selectAccount(frame),
+                evaluators.size(),
+                environment.loop(),
+                services,
+                (evaluations, deferredJobs) -> {
                     activeJobCount -= frame.jobs().size();
                     // A finished task would keep its replica, and with it deleted files, reachable after a move.
                     latestTasks.values().removeIf(RangeTask::isTaken);
-                    call.respond(new Response.FrameResult(attestations, evaluations, routes));
+                    call.respond(new Response.FrameResult(attestations, evaluations, routes, deferredJobs));
                 });
 
+        if (!isShareable(frame) || !services.pacer().tryDelay(() -> awaitViews(frame, work, evaluators, false))) {
+            awaitViews(frame, work, evaluators, true);
+        }
+    }
+
+    private void awaitViews(Request.Frame frame, FrameWork work, List<Assignment> evaluators, boolean delaysFollowers) {
         List<Runnable> delayedStarts = new ArrayList<>(0);
         for (int index = 0; index < evaluators.size(); index++) {
             FrameWork.Slot slot = new FrameWork.Slot(work, index);
@@ -121,7 +149,7 @@ public final class FrameService {
             LocalReplica replica = assignment.replica();
             Runnable start =
                     () -> replica.awaitView(assignment.minimumIndex(), view -> prepareView(frame, slot, replica, view));
-            if (assignment.minimumIndex() == 0 && !replica.isLeader()) {
+            if (delaysFollowers && assignment.minimumIndex() == 0 && !replica.isLeader()) {
                 delayedStarts.add(start);
             } else {
                 start.run();
@@ -204,22 +232,34 @@ public final class FrameService {
     private void startEvaluation(
             Request.Frame frame, FrameWork.Slot slot, LocalReplica replica, ReadView view, ViewSource source) {
         IdInterval interval = view.descriptor().interval().intersect(frame.bounds());
-        long pinId = frame.jobs().getFirst().pinId();
-        long rangeId = view.descriptor().getRangeId();
-
-        // A shared task moves on to later versions, in which a repeated job could meet the next save.
-        boolean isShareable = frame.costClass() == CostClass.NARROW
-                && pinId == Job.NO_PIN
-                && frame.jobs().getFirst().limit() == null
-                && frame.jobs().getFirst().committedIds().isEmpty();
-        RangeTask latest = isShareable ? latestTasks.get(rangeId) : null;
-        if (latest == null || !latest.tryJoin(slot, view, interval)) {
-            RangeTask task = new RangeTask(environment.metrics(), load, replica, slot, view, source, interval);
-            if (isShareable) {
-                latestTasks.put(rangeId, task);
-            }
-            slot.work().getAccount().submitTask(task);
+        if (!isShareable(frame)) {
+            new RangeTask(services, replica, slot, view, source, interval).submit();
+            return;
         }
+        long rangeId = view.descriptor().getRangeId();
+        RangeTask latest = latestTasks.get(rangeId);
+        if (latest == null || !latest.tryJoin(slot, view, interval)) {
+            RangeTask task = new RangeTask(services, replica, slot, view, source, interval);
+            latestTasks.put(rangeId, task);
+            if (newTasks.isEmpty()) {
+                environment.loop().execute(this::submitNewTasks);
+            }
+            newTasks.add(task);
+        }
+    }
+
+    private void submitNewTasks() {
+        newTasks.forEach(RangeTask::submit);
+        newTasks.clear();
+    }
+
+    /** A shared task moves on to later versions, in which a repeated job could meet the next save. */
+    private static boolean isShareable(Request.Frame frame) {
+        Job job = frame.jobs().getFirst();
+        return frame.costClass() == CostClass.NARROW
+                && job.pinId() == Job.NO_PIN
+                && job.limit() == null
+                && job.committedIds().isEmpty();
     }
 
     /**

@@ -1,5 +1,6 @@
 package io.orthant.server.coordinator.read.service;
 
+import io.orthant.server.coordinator.read.protocol.CostClass;
 import io.orthant.server.coordinator.read.protocol.Evaluation;
 import io.orthant.server.coordinator.read.protocol.Job;
 import io.orthant.server.coordinator.read.protocol.Request;
@@ -11,7 +12,7 @@ import io.orthant.server.trace.Stage;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.Consumer;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** The evaluations of one frame, which workers complete in parallel. Any thread may call it. */
@@ -32,8 +33,9 @@ final class FrameWork {
     private final RpcServer.ActiveCall call;
     private final Account account;
     private final EventLoop loop;
-    private final PlanCache planCache;
-    private final Consumer<List<Evaluation>> callback;
+    private final CountServices services;
+    private final JobCosts costs;
+    private final BiConsumer<List<Evaluation>, long[]> callback;
     private final @Nullable Evaluation[] evaluations;
     private final AtomicInteger pendingCount;
     private final long compiledBytes;
@@ -41,20 +43,25 @@ final class FrameWork {
     private int retainCount;
     private boolean wasCompiled;
 
+    /** Whether the {@link PlanCache} has reserved the memory of the plans until the frame ends. */
+    private boolean keepsPlans;
+
+    /** @param callback receives the evaluations and the deferred jobs */
     FrameWork(
             Request.Frame frame,
             RpcServer.ActiveCall call,
             Account account,
             int rangeCount,
             EventLoop loop,
-            PlanCache planCache,
-            Consumer<List<Evaluation>> callback) {
+            CountServices services,
+            BiConsumer<List<Evaluation>, long[]> callback) {
         this.call = call;
         this.account = account;
         this.loop = loop;
-        this.planCache = planCache;
+        this.services = services;
         this.callback = callback;
         jobs = frame.jobs();
+        costs = new JobCosts(frame.costClass(), jobs.size());
         long byteCount = 0;
         for (Job job : jobs) {
             for (String expression : job.getExpressions()) {
@@ -78,12 +85,23 @@ final class FrameWork {
         call.getTrace().endStage(stage, loop.getNanoTime());
     }
 
+    /** Returns whether the jobs read versions as their replicas have published them, and not a part or an earlier one. */
+    boolean readsPublishedVersions() {
+        return jobs.getFirst().pinId() == Job.NO_PIN && jobs.getFirst().limit() == null;
+    }
+
+    CostClass getCostClass() {
+        return costs.getCostClass();
+    }
+
     int getJobCount() {
         return jobs.size();
     }
 
-    long getCompiledBytes() {
-        return compiledBytes;
+    /** Returns the memory that a task must reserve before {@link #retainJobs}. */
+    synchronized long reservePlans() {
+        keepsPlans = keepsPlans || services.planCache().tryReserveBytes(compiledBytes);
+        return keepsPlans ? 0 : compiledBytes;
     }
 
     /** The first worker compiles for all, which keeps parsing off the event loop. The caller must call {@link #releaseJobs}. */
@@ -93,26 +111,32 @@ final class FrameWork {
             endStage(Stage.WORKER_QUEUE);
         }
         if (compiledJobs == null) {
-            compiledJobs = new CompiledJobs(jobs, planCache);
+            compiledJobs = new CompiledJobs(jobs, costs, services.planCache(), services.repeats()::getHistory);
         }
         retainCount++;
         return compiledJobs;
     }
 
-    /** Large plans are compiled again, so that they take no memory while no task has reserved it. */
+    /** If memory is short, large plans are compiled again, so that they take none while no task has reserved it. */
     synchronized void releaseJobs() {
-        if (--retainCount == 0 && compiledBytes > TaskMemory.EXEMPT_BYTES) {
+        if (--retainCount == 0 && !keepsPlans && compiledBytes > TaskMemory.EXEMPT_BYTES) {
             compiledJobs = null;
         }
     }
 
+    private synchronized void releasePlans() {
+        services.planCache().releaseBytes(keepsPlans ? compiledBytes : 0);
+        compiledJobs = null;
+    }
+
     private void finish() {
+        releasePlans();
         List<Evaluation> completed = new ArrayList<>(evaluations.length);
         for (Evaluation evaluation : evaluations) {
             if (evaluation != null) {
                 completed.add(evaluation);
             }
         }
-        callback.accept(completed);
+        callback.accept(completed, costs.listDeferredJobs());
     }
 }

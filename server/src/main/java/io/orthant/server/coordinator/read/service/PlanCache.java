@@ -1,6 +1,7 @@
 package io.orthant.server.coordinator.read.service;
 
 import io.orthant.server.coordinator.read.protocol.Job;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import org.jspecify.annotations.Nullable;
 
@@ -16,6 +17,24 @@ final class PlanCache {
     private static final int MAX_TEXT_LENGTH = 1_024;
 
     private final AtomicReferenceArray<@Nullable CompiledJob> entries = new AtomicReferenceArray<>(ENTRY_COUNT);
+
+    /** What unfinished frames may keep beside the entries, however long their ranges wait. */
+    private static final int HEAP_DIVISOR = 16;
+
+    private final AtomicLong freeBytes;
+
+    PlanCache(long heapBytes) {
+        freeBytes = new AtomicLong(heapBytes / HEAP_DIVISOR);
+    }
+
+    /** Returns whether a frame may keep plans of {@code byteCount} until it calls {@link #releaseBytes}. */
+    boolean tryReserveBytes(long byteCount) {
+        return freeBytes.getAndUpdate(free -> free >= byteCount ? free - byteCount : free) >= byteCount;
+    }
+
+    void releaseBytes(long byteCount) {
+        freeBytes.addAndGet(byteCount);
+    }
 
     CompiledJob compileJob(Job job) {
         if (job.getExpressions().size() != 1 || job.getExpressions().getFirst().length() > MAX_TEXT_LENGTH) {

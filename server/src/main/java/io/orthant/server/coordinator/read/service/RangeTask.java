@@ -1,9 +1,8 @@
 package io.orthant.server.coordinator.read.service;
 
-import io.micrometer.core.instrument.MeterRegistry;
 import io.orthant.bitmap.IdInterval;
 import io.orthant.bitmap.evaluation.Evaluator;
-import io.orthant.bitmap.evaluation.Plan;
+import io.orthant.server.coordinator.read.protocol.CostClass;
 import io.orthant.server.coordinator.read.protocol.Evaluation;
 import io.orthant.server.replica.range.LocalReplica;
 import io.orthant.server.replica.range.ReadView;
@@ -30,7 +29,9 @@ final class RangeTask extends EvaluationTask {
     /** A task that has run this long is charged twice, since updates copy the version that it holds. */
     private static final long LONG_TASK_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
+    private final CountServices services;
     private final WorkerLoad load;
+    private final FrameWork firstWork;
     private final LocalReplica replica;
     private final IdInterval interval;
     private final List<FrameWork.Slot> slots = new ArrayList<>(2);
@@ -46,21 +47,26 @@ final class RangeTask extends EvaluationTask {
     private @Nullable ReadView view;
 
     RangeTask(
-            MeterRegistry metrics,
-            WorkerLoad load,
+            CountServices services,
             LocalReplica replica,
             FrameWork.Slot slot,
             ReadView view,
             ViewSource source,
             IdInterval interval) {
-        super(metrics, slot.work().getAccount().createReservation());
+        super(services.metrics(), slot.work().getAccount().createReservation());
         this.source = source;
-        this.load = load;
+        this.services = services;
+        load = services.load();
         this.replica = replica;
+        firstWork = slot.work();
         this.view = view;
         this.interval = interval;
         slots.add(slot);
         jobCount = slot.work().getJobCount();
+    }
+
+    void submit() {
+        firstWork.getAccount().submitTask(this);
     }
 
     /** Adds a frame to a task of {@link ViewSource#ofNewest}. The earlier frames move to its version, which is at least as fresh as theirs. */
@@ -87,6 +93,9 @@ final class RangeTask extends EvaluationTask {
         earlierSliceNanos += sliceNanos;
 
         replica.recordEvaluation(sliceNanos);
+        if (firstWork.getCostClass() == CostClass.NARROW) {
+            services.pacer().chargeSlice(sliceNanos, sliceStartNanos + sliceNanos);
+        }
         if (earlierSliceNanos > LONG_TASK_NANOS) {
             SlicedThread.chargeTime(sliceNanos);
         }
@@ -133,23 +142,27 @@ final class RangeTask extends EvaluationTask {
         }
         ReadView leasedView = lease.getView();
         Map<FrameWork.Slot, CompiledJobs> liveJobs = new LinkedHashMap<>();
-        List<Plan> plans = new ArrayList<>();
+        List<CompiledJobs.Count> counts = new ArrayList<>();
         for (FrameWork.Slot slot : slots) {
             if (!slot.work().isAbandoned()) {
-                getMemory().reserveBytes(slot.work().getCompiledBytes());
+                getMemory().reserveBytes(slot.work().reservePlans());
                 CompiledJobs jobs = slot.work().retainJobs();
                 addCleanup(slot.work()::releaseJobs);
                 liveJobs.put(slot, jobs);
-                plans.addAll(jobs.getCountPlans());
+                counts.addAll(jobs.getCounts());
             }
         }
-        if (plans.isEmpty()) {
-            startEvaluations(liveJobs, leasedView, new long[0]);
-        } else {
-            addStep(
-                    Evaluator.startCounts(plans, leasedView.data(), interval),
-                    counts -> startEvaluations(liveJobs, leasedView, counts));
-        }
+        boolean storesCounts = !counts.isEmpty()
+                && firstWork.readsPublishedVersions()
+                && interval.equals(leasedView.descriptor().interval());
+        new CountPass(
+                        this,
+                        services,
+                        counts,
+                        leasedView,
+                        interval,
+                        storesCounts ? services.repeats().openRange(leasedView) : null)
+                .start(results -> startEvaluations(liveJobs, leasedView, results));
     }
 
     private void startEvaluations(Map<FrameWork.Slot, CompiledJobs> liveJobs, ReadView leasedView, long[] counts) {
@@ -163,7 +176,7 @@ final class RangeTask extends EvaluationTask {
             evaluations.put(
                     entry.getKey(),
                     jobs.startEvaluation(this, leasedView, interval, counts, countOffset, costPerPlanNanos));
-            countOffset += jobs.getCountPlans().size();
+            countOffset += jobs.getCounts().size();
         }
     }
 

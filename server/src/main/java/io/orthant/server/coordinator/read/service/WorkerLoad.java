@@ -15,6 +15,7 @@ final class WorkerLoad {
     private final Workers workers;
     private final Counter passCounter;
     private final Counter planCounter;
+    private final Counter maintainedCounter;
 
     private volatile long nanosPerPlan = 1;
 
@@ -23,6 +24,7 @@ final class WorkerLoad {
         workers = environment.workers();
         passCounter = environment.metrics().counter("orthant.read.passes");
         planCounter = environment.metrics().counter("orthant.read.pass.counts");
+        maintainedCounter = environment.metrics().counter("orthant.read.maintained.counts");
     }
 
     long getNanoTime() {
@@ -35,6 +37,10 @@ final class WorkerLoad {
 
     void simulatePass(int planCount) {
         workers.simulatePass(planCount);
+    }
+
+    void recordMaintainedCounts(int count) {
+        maintainedCounter.increment(count);
     }
 
     /** Any thread may call it; a race loses a sample. */

@@ -14,6 +14,7 @@ import io.orthant.bitmap.memory.NativeHeap;
 import io.orthant.bitmap.storage.RangeStore;
 import io.orthant.bitmap.storage.RangeVersion;
 import io.orthant.server.coordinator.read.protocol.Computation;
+import io.orthant.server.coordinator.read.protocol.CostClass;
 import io.orthant.server.coordinator.read.protocol.Evaluation;
 import io.orthant.server.coordinator.read.protocol.Job;
 import io.orthant.server.replica.definitions.Catalog;
@@ -71,7 +72,12 @@ class TagRangeSlicingTest {
     @Test
     void theCheckForUnknownTagsIsSliced() {
         CompiledJobs jobs = new CompiledJobs(
-                List.of(new Job(new Computation.CheckTags(List.of(EXPRESSION), null), OPERAND_COUNT)), new PlanCache());
+                List.of(new Job(new Computation.CheckTags(List.of(EXPRESSION), null), OPERAND_COUNT)),
+                new JobCosts(CostClass.NARROW, 1),
+                new PlanCache(0),
+                _ -> {
+                    throw new AssertionError("a check has no count");
+                });
         ReadView view = new ReadView(
                 null,
                 1,
