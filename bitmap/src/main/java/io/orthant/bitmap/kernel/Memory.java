@@ -6,6 +6,8 @@ import static java.lang.foreign.ValueLayout.JAVA_INT_UNALIGNED;
 import static java.lang.foreign.ValueLayout.JAVA_LONG_UNALIGNED;
 
 import java.lang.foreign.MemorySegment;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 
 /**
@@ -18,6 +20,8 @@ public final class Memory {
 
     /** Changes no valid address, but proves it in bounds to the JIT, which then drops the check (journal/evaluator.md). */
     static final long ADDRESS_MASK = (1L << 62) - 1;
+
+    private static final VarHandle ARRAY_LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, ORDER);
 
     static {
         if (!ORDER.equals(ByteOrder.nativeOrder())) {
@@ -70,14 +74,16 @@ public final class Memory {
     }
 
     public static boolean hasBytes(long address, byte[] expected) {
-        return MemorySegment.mismatch(
-                        ADDRESS_SPACE,
-                        address,
-                        address + expected.length,
-                        MemorySegment.ofArray(expected),
-                        0,
-                        expected.length)
-                < 0;
+        // MemorySegment.mismatch has a fixed cost that exceeds the comparison of an ID.
+        long difference = 0;
+        int offset = 0;
+        for (; offset <= expected.length - Long.BYTES; offset += Long.BYTES) {
+            difference |= getLong(address + offset) ^ (long) ARRAY_LONGS.get(expected, offset);
+        }
+        for (; offset < expected.length; offset++) {
+            difference |= getByte(address + offset) ^ expected[offset];
+        }
+        return difference == 0;
     }
 
     public static void read(long address, byte[] target, int offset, int count) {

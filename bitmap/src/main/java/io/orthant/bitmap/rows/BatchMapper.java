@@ -14,14 +14,15 @@ import org.jspecify.annotations.Nullable;
 /**
  * Maps the IDs of one batch to rows. The caller passes each update once, in order, either whole or chunk by chunk.
  *
- * <p>At the first chunk without a direct tile, a pass over the remaining updates gives dense chunks their tiles, and searches the sorted base
- * for all other IDs together. The base is immutable, so the results hold while rows are assigned and retired.
+ * <p>At the first chunk without a direct tile, a pass over the remaining updates gives dense chunks their tiles, and collects all other IDs,
+ * so that they can be searched in the sorted base in groups. The base is immutable, so the results hold while rows are assigned and retired.
  */
 public final class BatchMapper {
     /** Searches for the IDs of a fuller chunk share their cache lines, and gain nothing from a batch. */
     private static final int MAX_BATCHED_CARDINALITY = 256;
 
-    private static final int PREFETCH_COUNT = 32;
+    /** The IDs that are searched together, just before their use. What they load fits the L1 cache. */
+    private static final int SEARCH_GROUP_SIZE = 64;
 
     private final RowDictionary dictionary;
 
@@ -35,6 +36,7 @@ public final class BatchMapper {
     private long[] searchedIds = {};
     private int searchedCount;
     private int[] lowerBounds = {};
+    private int finishedSearchCount;
     private int nextSearch;
 
     @SuppressWarnings("unused") // Keeps the JIT from removing the loads.
@@ -174,7 +176,7 @@ public final class BatchMapper {
             dictionary.addDirectTiles(denseChunks, certainChunks);
             scanUpdates(update.reopen(), certainChunks);
         }
-        lowerBounds = dictionary.getListedIds().base.findLowerBounds(searchedIds, searchedCount);
+        lowerBounds = new int[searchedCount];
         return findDirectTile(chunk);
     }
 
@@ -247,11 +249,11 @@ public final class BatchMapper {
     }
 
     private int takeLowerBound() {
-        if (nextSearch % PREFETCH_COUNT == 0) {
-            prefetchSink += dictionary
-                    .getListedIds()
-                    .appended
-                    .prefetchIds(searchedIds, nextSearch, Math.min(searchedCount, nextSearch + PREFETCH_COUNT));
+        if (nextSearch == finishedSearchCount) {
+            finishedSearchCount = Math.min(searchedCount, nextSearch + SEARCH_GROUP_SIZE);
+            ListedIds listed = dictionary.getListedIds();
+            listed.base.findLowerBounds(searchedIds, nextSearch, finishedSearchCount, lowerBounds);
+            prefetchSink += listed.appended.prefetchIds(searchedIds, nextSearch, finishedSearchCount);
         }
         return lowerBounds[nextSearch++];
     }

@@ -9,9 +9,6 @@ final class SortedIds {
     private static final int NODE_BITS = 4;
     private static final int NODE_KEYS = 1 << NODE_BITS;
 
-    /** The searches that descend a level together. Their nodes fit the L1 cache. */
-    private static final int GROUP_SIZE = 128;
-
     final IdColumn column;
     private final NativeBuffer innerKeys;
 
@@ -81,29 +78,29 @@ final class SortedIds {
         return id == Long.MAX_VALUE ? getCount() : findLowerBound(id + 1);
     }
 
-    /** Like {@link #findLowerBound} for the first {@code count} of {@code ids}, with overlapping cache misses. */
-    int[] findLowerBounds(long[] ids, int count) {
-        int[] indexes = new int[count];
+    /**
+     * Like {@link #findLowerBound} for {@code ids[from, to)}, with overlapping cache misses, into the same elements of {@code indexes}, which
+     * must be 0. It also loads the found texts into the CPU cache.
+     */
+    void findLowerBounds(long[] ids, int from, int to, int[] indexes) {
+        if (getCount() == 0) {
+            return;
+        }
         int sink = 0;
-        for (int from = 0; from < count && getCount() > 0; from += GROUP_SIZE) {
-            int to = Math.min(count, from + GROUP_SIZE);
-            for (long level : levelAddresses) {
-                // A loop of loads alone keeps more cache misses in flight than the search does.
-                for (int search = from; search < to; search++) {
-                    long node = level + (long) indexes[search] * NODE_KEYS * Long.BYTES;
-                    sink += Memory.getInt(node) + Memory.getInt(node + (NODE_KEYS - 1) * Long.BYTES);
-                }
-                for (int search = from; search < to; search++) {
-                    indexes[search] = searchNode(level, indexes[search], ids[search]);
-                }
+        for (long level : levelAddresses) {
+            // A loop of loads alone keeps more cache misses in flight than the search does.
+            for (int search = from; search < to; search++) {
+                long node = level + (long) indexes[search] * NODE_KEYS * Long.BYTES;
+                sink += Memory.getInt(node) + Memory.getInt(node + (NODE_KEYS - 1) * Long.BYTES);
             }
             for (int search = from; search < to; search++) {
-                indexes[search] += countBelow(column.getId(indexes[search]), ids[search]);
+                indexes[search] = searchNode(level, indexes[search], ids[search]);
             }
-            sink += column.prefetchTexts(indexes, from, to);
         }
-        prefetchSink = sink;
-        return indexes;
+        for (int search = from; search < to; search++) {
+            indexes[search] += countBelow(column.getId(indexes[search]), ids[search]);
+        }
+        prefetchSink = sink + column.prefetchTexts(indexes, from, to);
     }
 
     /** Returns the index in its level of the node's last key below {@code id}, or else of its first key. Has no branch. */

@@ -7,11 +7,11 @@ import io.orthant.bitmap.ids.UpdateBatch.Kind;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashMap;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
+import java.util.function.Function;
 
 /**
  * Groups rows by tag into batches. A batch holds all additions of its rows, followed by the removals that no later row
@@ -32,10 +32,10 @@ public final class PairCollector {
     /** The ID of a removal is stored as its complement, which is negative. */
     private long[] signedIds = new long[tagNumbers.length];
 
-    /** The string IDs of the rows, which then hold indexes into this list. */
+    /** The string IDs of the rows, which then hold indexes into this list. Only {@link #sortStrings} removes all repetitions. */
     private final List<StringId> strings = new ArrayList<>();
 
-    private final Map<StringId, Integer> indexesByString = new HashMap<>();
+    private final IdSet.Builder stringSet = new IdSet.Builder();
 
     private int rowCount;
     private int removalCount;
@@ -51,10 +51,10 @@ public final class PairCollector {
 
     /** Returns the {@code userId} that stands for a string ID in {@link #addRow}. */
     public long internUser(StringId userId) {
-        return indexesByString.computeIfAbsent(userId, _ -> {
+        if (strings.isEmpty() || !strings.getLast().equals(userId)) {
             strings.add(userId);
-            return strings.size() - 1;
-        });
+        }
+        return strings.size() - 1;
     }
 
     public void addRow(Kind kind, int tagNumber, long userId) {
@@ -84,6 +84,9 @@ public final class PairCollector {
     }
 
     private void encodeRows() {
+        if (!strings.isEmpty()) {
+            sortStrings();
+        }
         long[] groupedIds = new long[rowCount];
         int[] ends = groupRowsByTag(groupedIds);
         for (Kind kind : removalCount > 0 ? List.of(Kind.ADD, Kind.REMOVE) : List.of(Kind.ADD)) {
@@ -102,18 +105,55 @@ public final class PairCollector {
         removalCount = 0;
         tags = new TagTable();
         strings.clear();
-        indexesByString.clear();
     }
 
     private void appendUpdate(Kind kind, byte[] utf8Tag, int idCount) {
         if (strings.isEmpty()) {
             updates.append(kind, utf8Tag, signedIds, idCount);
         } else {
-            List<StringId> userIds = Arrays.stream(signedIds, 0, idCount)
-                    .mapToObj(index -> strings.get((int) index))
-                    .toList();
-            updates.append(kind, new String(utf8Tag, StandardCharsets.UTF_8), IdSet.ofStrings(userIds));
+            Arrays.sort(signedIds, 0, idCount);
+            for (int index = 0; index < idCount; index++) {
+                stringSet.add(strings.get((int) signedIds[index]));
+            }
+            updates.append(kind, new String(utf8Tag, StandardCharsets.UTF_8), stringSet.build());
         }
+    }
+
+    /** Sorts {@link #strings} and removes its repetitions, so that the rows' indexes have the order of their IDs. */
+    private void sortStrings() {
+        // A key has the high bits of a position, and an index in place of the others.
+        long indexMask = 2L * Integer.highestOneBit(strings.size()) - 1;
+        long[] keys = new long[strings.size()];
+        Arrays.setAll(keys, index -> (strings.get(index).getPosition() & ~indexMask) | index);
+        Arrays.sort(keys);
+        StringId[] unsorted = strings.toArray(StringId[]::new);
+        int[] newIndexes = new int[keys.length];
+        strings.clear();
+        for (int start = 0, end = 1; start < keys.length; start = end++) {
+            while (end < keys.length && (keys[end] ^ keys[start]) <= indexMask) {
+                end++;
+            }
+            if (end - start > 1) {
+                sortKeysByString(keys, start, end, key -> unsorted[(int) (key & indexMask)]);
+            }
+            for (int rank = start; rank < end; rank++) {
+                int index = (int) (keys[rank] & indexMask);
+                newIndexes[index] = (int) internUser(unsorted[index]);
+            }
+        }
+        for (int row = 0; row < rowCount; row++) {
+            long index = signedIds[row];
+            signedIds[row] = index >= 0 ? newIndexes[(int) index] : ~newIndexes[(int) ~index];
+        }
+    }
+
+    private static void sortKeysByString(long[] keys, int start, int end, Function<Long, StringId> getString) {
+        long[] sorted = Arrays.stream(keys, start, end)
+                .boxed()
+                .sorted(Comparator.comparing(getString))
+                .mapToLong(Long::longValue)
+                .toArray();
+        System.arraycopy(sorted, 0, keys, start, sorted.length);
     }
 
     /** Fills {@code groupedIds} by a stable counting sort, and returns where each tag's rows end in it. */

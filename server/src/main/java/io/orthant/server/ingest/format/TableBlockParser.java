@@ -114,6 +114,11 @@ final class TableBlockParser extends AbstractBaseCsvCallbackHandler<Boolean> {
     private final BitSet removalColumns = new BitSet();
     private long userId;
     private String userIdText = "";
+
+    // The rows of one user are often adjacent, and then share one hash.
+    private String previousIdText = "";
+    private @Nullable StringId previousStringId;
+
     private boolean isUserIdQuoted;
     private int tagNumber;
     private String op = "";
@@ -501,7 +506,11 @@ final class TableBlockParser extends AbstractBaseCsvCallbackHandler<Boolean> {
         String cause = findStringIdProblem();
         if (cause == null) {
             try {
-                return StringId.parse(userIdText, scheme.hash());
+                if (previousStringId == null || !userIdText.equals(previousIdText)) {
+                    previousStringId = StringId.parse(userIdText, scheme.hash());
+                    previousIdText = userIdText;
+                }
+                return previousStringId;
             } catch (IllegalArgumentException e) {
                 cause = "is invalid: " + e.getMessage();
             }
