@@ -156,6 +156,20 @@ class UpdateAdmissionTest {
     }
 
     @Test
+    void standingQueueOfUnparsedRequestsIsShortenedUntilTheOverloadEnds() {
+        startCluster(false);
+        WriteCoordinator entry = entries.getFirst();
+        long waitedNanos = MILLISECONDS.toNanos(500);
+
+        entry.checkCapacity(waitedNanos);
+        assertThat(catchThrowable(() -> entry.checkCapacity(5 * waitedNanos))).hasMessageContaining("overloaded");
+        assertThat(catchThrowable(() -> entry.checkCapacity(waitedNanos))).hasMessageContaining("overloaded");
+        entry.checkCapacity(0);
+        simulation.runFor(Duration.ofSeconds(4));
+        entry.checkCapacity(waitedNanos);
+    }
+
+    @Test
     void updatesPassAPausedArbiter() {
         startCluster(true);
         Set<String> arbiterNodeIds = new HashSet<>();

@@ -38,7 +38,7 @@ final class AdmissionQueue {
     /** Longer than an election. */
     static final long MAX_WAIT_NANOS = MILLISECONDS.toNanos(2000);
 
-    private static final long OVERLOAD_NANOS = MILLISECONDS.toNanos(3000);
+    static final long OVERLOAD_NANOS = MILLISECONDS.toNanos(3000);
 
     /** A higher latency of few requests comes from the queues that other entry nodes have caused. */
     private static final long MAX_IDLE_LATENCY_NANOS = MILLISECONDS.toNanos(400);

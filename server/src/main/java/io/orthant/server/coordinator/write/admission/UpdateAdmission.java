@@ -50,6 +50,9 @@ public final class UpdateAdmission {
     /** How long the arbiter's queue counts as full after its reply: a fraction of the time for which it holds requests. */
     private static final long ARBITER_FULL_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
+    /** Parsing can be the bottleneck too. Its queue has the same overloaded state as an {@link AdmissionQueue}. */
+    private static final long OVERLOADED_PARSING_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
     private final Environment environment;
     private final EventLoop loop;
     private final Transport transport;
@@ -66,6 +69,7 @@ public final class UpdateAdmission {
     private final LinkedHashMap<Long, AdmissionQueue.Ticket> sharedTickets = new LinkedHashMap<>();
 
     private volatile long arbiterFullEndNanos;
+    private volatile long parsingOverloadEndNanos;
 
     public UpdateAdmission(
             Environment environment, Transport transport, ClusterView view, PeerMonitor peers, RelaySelector relays) {
@@ -76,6 +80,7 @@ public final class UpdateAdmission {
         this.relays = relays;
         loop = environment.loop();
         arbiterFullEndNanos = loop.getNanoTime();
+        parsingOverloadEndNanos = arbiterFullEndNanos;
         localQueue = new AdmissionQueue(
                 loop,
                 () -> Math.clamp(
@@ -111,9 +116,14 @@ public final class UpdateAdmission {
 
     /** Returns whether to refuse an update that has waited {@code waitedNanos} to be parsed. Any thread may call it. */
     public boolean refusesUnparsed(long waitedNanos) {
-        return localQueue.isFull()
-                || loop.getNanoTime() - arbiterFullEndNanos < 0
-                || waitedNanos > AdmissionQueue.MAX_WAIT_NANOS;
+        long now = loop.getNanoTime();
+        long maxWaitNanos =
+                now - parsingOverloadEndNanos < 0 ? OVERLOADED_PARSING_WAIT_NANOS : AdmissionQueue.MAX_WAIT_NANOS;
+        boolean isRefused = waitedNanos > maxWaitNanos || localQueue.isFull() || now - arbiterFullEndNanos < 0;
+        if (isRefused) {
+            parsingOverloadEndNanos = now + AdmissionQueue.OVERLOAD_NANOS;
+        }
+        return isRefused;
     }
 
     /** Calls {@code callback} once, with null for a refusal. The holder of a permit releases it. */

@@ -313,7 +313,7 @@ public final class WriteDispatcher {
         WritePart part = attempt.part();
         boolean isCurrent = attempt.isCurrent();
         if (isCurrent) {
-            part.request.hasMetFault |= part.retryCount > 0;
+            part.request.hasMetFault |= part.hasMetFault;
             part.request.recordReply(attempt, loop.getNanoTime(), remoteTimes);
         }
         switch (reply) {
@@ -402,6 +402,8 @@ public final class WriteDispatcher {
     private void retryPart(WritePart part, Cause cause) {
         part.attempt = null;
         part.cause = cause;
+        part.lacksDiskSpace = cause == Cause.LOW_DISK;
+        part.hasMetFault |= cause != Cause.BUSY;
         retryCounter.increment();
         scheduleDispatch(part);
     }

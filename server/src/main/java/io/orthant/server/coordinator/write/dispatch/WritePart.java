@@ -43,6 +43,12 @@ final class WritePart {
     @Nullable
     String failedRelayNodeId;
 
+    /** Whether the part was refused for its size on a nearly full disk. The range still takes small updates. */
+    boolean lacksDiskSpace;
+
+    /** Whether an attempt was lost or misrouted, as opposed to refused because of the load. */
+    boolean hasMetFault;
+
     /** When to ask whether the latest attempt was lost. */
     long inquiryNanos;
 

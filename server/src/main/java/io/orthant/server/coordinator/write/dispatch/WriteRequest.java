@@ -38,7 +38,7 @@ final class WriteRequest {
     final Trace trace;
     final List<Long> attemptIds = new ArrayList<>();
 
-    /** Whether a part has waited for a leader, or was acknowledged at a later attempt. */
+    /** Whether a part has waited for a leader, or was answered only after a failed attempt. */
     boolean hasMetFault;
 
     private final Set<WritePart> openParts = new LinkedHashSet<>();
@@ -106,6 +106,7 @@ final class WriteRequest {
         reportedAgeNanos = ageNanos;
         reportedPartCount = openParts.size();
         permit.reportLateIntervals(Permit.joinIntervals(openParts.stream()
+                .filter(part -> !part.lacksDiskSpace)
                 .map(part -> part.interval)
                 .sorted(Comparator.comparingLong(IdInterval::firstId))
                 .toList()));
