@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Only an edited row can change the count. Such a row is usually edited in one factor of the plan's intersection, and the others give
  * it the same answer as before. So those factors go first, and eliminate most rows. For each remaining row, a group's earlier count of
- * operands is its current one minus the row's edits, which decides the edited factors in both states.
+ * operands is its current one minus the row's edits, which decides the edited factors in both states. If a window is stored, its {@link ChangeLog} replaces the edits of its tags.
  */
 final class ChangeCounter {
     /** A term with the IDs of its own tags and their edits. */
@@ -33,6 +33,13 @@ final class ChangeCounter {
 
         /** Twice the index of each edited row, plus 1 for a remove. */
         int[] edits = {};
+
+        /** Of a group that consists of one pattern or tag range which could be stored. */
+        @Nullable
+        TagBlocks blocks;
+
+        /** Whether {@link #edits} are the changes of the term itself. */
+        boolean hasOwnChanges;
 
         // These include the children.
         int tagCount;
@@ -61,15 +68,24 @@ final class ChangeCounter {
     private static final long SCAN_COST = 3_000;
     private static final long SCAN_COST_PER_TAG = 50;
 
+    /** What an edit costs more than a logged change, and the edits of a window from which that is worth a log. */
+    private static final long EDIT_COST = 30;
+
+    private static final int MIN_LOGGED_EDITS = 64;
+
     private final RangeVersion version;
     private final EditPosition since;
+    private final Binder binder;
+    private final Workspace workspace;
     private final EditedRows rows = new EditedRows();
     private final List<Factor> factors = new ArrayList<>();
     private int tagCount;
     private int editCount;
 
-    private ChangeCounter(RangeVersion version, EditPosition since) {
-        this.version = version;
+    private ChangeCounter(Binder binder, EditPosition since) {
+        this.binder = binder;
+        workspace = binder.pass.workspace;
+        version = binder.pass.version;
         this.since = since;
     }
 
@@ -79,17 +95,14 @@ final class ChangeCounter {
             EditPosition since,
             @Nullable StoredSets storedSets,
             MemoryAccount account) {
-        ChangeCounter counter = new ChangeCounter(version, since);
-        if (version.getTileCount() > Pass.MAX_TILES || !counter.readFactors(plan.root)) {
+        if (version.getTileCount() > Pass.MAX_TILES) {
             return OptionalLong.empty();
-        }
-        if (counter.rows.count == 0) {
-            return OptionalLong.of(0);
         }
         Workspace workspace = Workspace.acquire(account);
         try {
             Pass pass = new Pass(workspace, version, 0, version.getTileCount(), 1);
-            return counter.new Prober(new Binder(pass, storedSets, false)).computeChange();
+            ChangeCounter counter = new ChangeCounter(new Binder(pass, storedSets, false), since);
+            return counter.readFactors(plan.root) ? counter.new Prober().computeChange() : OptionalLong.empty();
         } finally {
             workspace.release();
         }
@@ -134,8 +147,12 @@ final class ChangeCounter {
                 edited.tagIds = new int[group.tags().size()];
                 Arrays.setAll(edited.tagIds, index -> group.tags().get(index).findId(dictionary));
                 for (Expression.TagMatcher matcher : group.matchers()) {
-                    if (!appendTags(edited, dictionary.selectTags(matcher))) {
+                    TagSelection selection = dictionary.selectTags(matcher);
+                    if (!appendTags(edited, selection)) {
                         return false;
+                    }
+                    if (binder.storedSets != null && isWindow(group) && TagBlocks.isStorable(selection.getTagCount())) {
+                        edited.blocks = binder.storedSets.provideBlocks(matcher, selection);
                     }
                 }
                 group.subterms().forEach(subterm -> edited.children.add(new EditedTerm(subterm)));
@@ -169,6 +186,13 @@ final class ChangeCounter {
         return tagCount <= MAX_TAGS;
     }
 
+    private static boolean isWindow(Term.Group group) {
+        return group.threshold() != Term.Group.PARITY
+                && group.matchers().size() == 1
+                && group.tags().isEmpty()
+                && group.subterms().isEmpty();
+    }
+
     private static boolean appendTags(EditedTerm edited, TagSelection selection) {
         int count = edited.tagIds.length;
         if (count + selection.getTagCount() > MAX_TAGS) {
@@ -192,13 +216,8 @@ final class ChangeCounter {
     }
 
     private boolean readEdits(EditedTerm edited, long factorBit) {
-        if (edited.tagIds.length > 0) {
-            long maxEditCount =
-                    Math.min(MAX_EDITS, (long) version.getTileCount() * (MAX_EDITS_PER_TILE + tagCount / 2));
-            EditCursor cursor = version.readEditsSince(since, edited.tagIds, (int) maxEditCount - editCount);
-            if (cursor == null || (cursor.getEditCount() > 0 && !addEdits(edited, cursor, factorBit))) {
-                return false;
-            }
+        if (edited.tagIds.length > 0 && !readOwnEdits(edited, factorBit)) {
+            return false;
         }
         edited.isEdited = edited.edits.length > 0;
         for (EditedTerm child : edited.children) {
@@ -208,6 +227,31 @@ final class ChangeCounter {
             edited.isEdited |= child.isEdited;
         }
         return true;
+    }
+
+    private boolean readOwnEdits(EditedTerm edited, long factorBit) {
+        long maxEditCount = Math.min(MAX_EDITS, (long) version.getTileCount() * (MAX_EDITS_PER_TILE + tagCount / 2));
+        int maxCount = (int) maxEditCount - editCount;
+        StoredSets.Reader storedSets = binder.storedSets;
+        TagBlocks blocks = edited.blocks;
+        int threshold = edited.term instanceof Term.Group group ? group.threshold() : 0;
+        int[] changes = storedSets == null || blocks == null
+                ? null
+                : storedSets.readChanges(workspace, blocks, threshold, since, maxCount);
+        if (changes != null) {
+            editCount += changes.length;
+            rows.reserveRows(changes.length);
+            Arrays.setAll(changes, index -> 2 * rows.addRow(changes[index] >>> 1, factorBit) + (changes[index] & 1));
+            edited.edits = changes;
+            edited.hasOwnChanges = true;
+            return true;
+        }
+        EditCursor cursor = version.readEditsSince(since, edited.tagIds, maxCount);
+        if (storedSets != null && blocks != null && (cursor == null || cursor.getEditCount() >= MIN_LOGGED_EDITS)) {
+            long savedCost = cursor == null ? version.getTileCount() * SCAN_COST : cursor.getEditCount() * EDIT_COST;
+            storedSets.requestChanges(workspace, blocks, threshold, savedCost);
+        }
+        return cursor != null && (cursor.getEditCount() == 0 || addEdits(edited, cursor, factorBit));
     }
 
     private boolean addEdits(EditedTerm edited, EditCursor cursor, long factorBit) {
@@ -232,13 +276,9 @@ final class ChangeCounter {
 
     /** Evaluates terms on edited rows, which it refers to by their index. A method returns null once a scan would be cheaper. */
     private final class Prober {
-        private final Binder binder;
-        private final Workspace workspace;
         private final long maxCost;
 
-        Prober(Binder binder) {
-            this.binder = binder;
-            workspace = binder.pass.workspace;
+        Prober() {
             maxCost = Math.min(
                     Costs.SLICE,
                     2 * Costs.OPEN * tagCount + version.getTileCount() * (SCAN_COST + tagCount * SCAN_COST_PER_TAG));
@@ -290,6 +330,16 @@ final class ChangeCounter {
         }
 
         private byte @Nullable [] evaluateTerm(EditedTerm edited, boolean mayBeEdited, int[] indexes) {
+            if (edited.hasOwnChanges) {
+                byte[] states = probeNode(edited.term, indexes);
+                if (states != null && mayBeEdited) {
+                    int[] gains = sumGains(edited);
+                    for (int index = 0; index < states.length; index++) {
+                        states[index] ^= (byte) ((gains[indexes[index]] & 1) * WAS_MEMBER);
+                    }
+                }
+                return states;
+            }
             // Binding a wider term would fold it, which is a scan.
             if ((!(mayBeEdited && edited.isEdited) && edited.tagCount <= Binder.MAX_OPERANDS / 2)
                     || edited.term instanceof Term.Leaf) {
@@ -342,10 +392,7 @@ final class ChangeCounter {
             if (counts == null) {
                 return null;
             }
-            int[] gains = new int[rows.count];
-            for (int edit : edited.edits) {
-                gains[edit >>> 1] += 1 - 2 * (edit & 1);
-            }
+            int[] gains = sumGains(edited);
             long[] earlierCounts = new long[counts.length];
             Arrays.setAll(earlierCounts, index -> counts[index] - gains[indexes[index]]);
             for (EditedTerm child : edited.children) {
@@ -364,6 +411,15 @@ final class ChangeCounter {
                         | (Term.Group.acceptsCount(threshold, earlierCounts[index]) ? WAS_MEMBER : 0));
             }
             return states;
+        }
+
+        /** Returns for each edited row its adds minus its removes. */
+        private int[] sumGains(EditedTerm edited) {
+            int[] gains = new int[rows.count];
+            for (int edit : edited.edits) {
+                gains[edit >>> 1] += 1 - 2 * (edit & 1);
+            }
+            return gains;
         }
 
         /** Returns for each row how many of the tags have it. */

@@ -44,6 +44,12 @@ final class StoredSet {
     /** Holds the digits from its first cache line on. 0 once the set is discarded. */
     private long block;
 
+    /** Only if counts that are updated from edits have asked for it. */
+    private @Nullable ChangeLog log;
+
+    /** The cost that one use of {@link #log} saves. */
+    volatile long logSavedCost;
+
     /** The content is undefined, and the set must not be shared, until the caller has written {@link #getDigits}. */
     StoredSet(NativeHeap heap, long key, StoredSets.Candidate candidate, RangeVersion version, int dictionaryEpoch) {
         this.heap = heap;
@@ -67,7 +73,7 @@ final class StoredSet {
     }
 
     synchronized long getByteCount() {
-        return computeBytes(digitCount, tileCount);
+        return computeBytes(digitCount, tileCount) + (log == null ? 0 : log.getByteCount());
     }
 
     synchronized boolean isDiscarded() {
@@ -88,19 +94,30 @@ final class StoredSet {
      */
     @Nullable
     synchronized Operand openDigits(Workspace workspace, RangeVersion version, int currentEpoch) {
-        EditPosition target = version.getEditPosition();
-        if (block == 0 || isBefore(target, position)) {
+        if (!tryAdvance(workspace, version, currentEpoch)) {
             return null;
         }
-        if (currentEpoch != dictionaryEpoch || (!target.equals(position) && !tryCatchUp(workspace, version))) {
-            discard();
-            return null;
-        }
-        position = target;
         long heldBlock = block;
         heap.retain(heldBlock);
         workspace.addResource(() -> heap.release(heldBlock));
         return getDigits();
+    }
+
+    /** Returns the {@link ChangeLog changes} of {@code level} between {@code since} and {@code version}, or null if they are unknown. */
+    synchronized int @Nullable [] readChanges(
+            Workspace workspace, RangeVersion version, int currentEpoch, EditPosition since, int level, int maxCount) {
+        return log != null && tryAdvance(workspace, version, currentEpoch) && since.rowEpoch() == position.rowEpoch()
+                ? log.readChanges(since.editCount(), level, maxCount)
+                : null;
+    }
+
+    /** Logs the changes after {@code version}, if this set can be used for it. */
+    synchronized void startLog(Workspace workspace, RangeVersion version, int currentEpoch, long savedCostPerUse) {
+        if (log == null && tryAdvance(workspace, version, currentEpoch)) {
+            log = new ChangeLog(heap, tileCount, isCount);
+            log.appendPosition(position.editCount());
+            logSavedCost = savedCostPerUse;
+        }
     }
 
     /** Frees the memory, once its readers have finished. */
@@ -109,6 +126,27 @@ final class StoredSet {
             heap.release(block);
             block = 0;
         }
+        if (log != null) {
+            log.release();
+            log = null;
+        }
+    }
+
+    /** Returns whether the set is now at the position of {@code version}. */
+    private boolean tryAdvance(Workspace workspace, RangeVersion version, int currentEpoch) {
+        EditPosition target = version.getEditPosition();
+        if (block == 0 || isBefore(target, position)) {
+            return false;
+        }
+        if (currentEpoch != dictionaryEpoch || (!target.equals(position) && !tryCatchUp(workspace, version))) {
+            discard();
+            return false;
+        }
+        if (log != null && !target.equals(position)) {
+            log.appendPosition(target.editCount());
+        }
+        position = target;
+        return true;
     }
 
     private static boolean isBefore(EditPosition left, EditPosition right) {
@@ -125,13 +163,13 @@ final class StoredSet {
             return false;
         }
         workspace.cost += (tagIds.length + edits.getEditCount()) * Costs.SEARCH;
-        int changeCount = 0;
+        int memberEditCount = 0;
         int removeCount = 0;
         int lastTile = 0;
         while (edits.next()) {
             switch (edits.getKind()) {
                 case ADD, REMOVE -> {
-                    changeCount++;
+                    memberEditCount++;
                     removeCount += isRemove(edits) ? 1 : 0;
                     lastTile = Math.max(lastTile, edits.getRow() >>> IdInterval.CHUNK_BITS);
                 }
@@ -141,7 +179,7 @@ final class StoredSet {
                 }
             }
         }
-        if (changeCount == 0) {
+        if (memberEditCount == 0) {
             return true;
         }
         long scratchPosition = workspace.scratch.getPosition();
@@ -179,34 +217,35 @@ final class StoredSet {
         return RowLists.retainRows(rows, marks, count, false);
     }
 
+    /** Each tag's edits come in order, so no count leaves the range from 0 to the number of tags. */
     private void applyEdits(EditCursor edits, long removedRows, int removedCount) {
         Operand digits = getDigits();
         for (edits.rewind(); edits.next(); ) {
-            boolean isAdd = edits.getKind() == EditKind.ADD;
-            if (isCount && (isAdd || isRemove(edits))) {
-                addToCount(digits, edits.getRow(), isAdd);
-            } else if (isAdd) {
-                Bitsets.setBit(digits.address, edits.getRow());
+            if (edits.getKind() == EditKind.ADD || (isCount && isRemove(edits))) {
+                changeCount(digits, edits.getRow(), isRemove(edits));
             }
         }
         for (int index = 0; index < removedCount; index++) {
-            Bitsets.clearBit(digits.address, Memory.getInt(removedRows, index));
+            changeCount(digits, Memory.getInt(removedRows, index), true);
         }
     }
 
-    /** Each tag's edits come in order, so no count leaves the range from 0 to the number of tags. */
-    private static void addToCount(Operand digits, int row, boolean isIncrement) {
-        for (int digit = 0; digit < digits.count; digit++) {
-            long bitset = digits.address + digit * digits.getDigitStride();
-            boolean wasSet = Bitsets.getBit(bitset, row) != 0;
-            if (wasSet) {
-                Bitsets.clearBit(bitset, row);
-            } else {
-                Bitsets.setBit(bitset, row);
-            }
-            if (wasSet != isIncrement) {
-                return;
-            }
+    /** The count of a union saturates at 0 and 1. */
+    private void changeCount(Operand digits, int row, boolean isDecrement) {
+        int count = 0;
+        for (int digit = 0; digit < digitCount; digit++) {
+            count |= Bitsets.getBit(digits.address + digit * digits.getDigitStride(), row) << digit;
+        }
+        int newCount = isDecrement ? count - 1 : count + 1;
+        if (newCount >>> digitCount != 0) {
+            return;
+        }
+        // The digits that differ are the lowest ones.
+        for (int digit = 0; (count ^ newCount) >>> digit != 0; digit++) {
+            Bitsets.flipBit(digits.address + digit * digits.getDigitStride(), row);
+        }
+        if (log != null) {
+            log.appendChange(row, Math.max(count, newCount), isDecrement);
         }
     }
 

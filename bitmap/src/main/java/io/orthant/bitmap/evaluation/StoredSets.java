@@ -4,6 +4,7 @@ import io.orthant.bitmap.expression.Expression;
 import io.orthant.bitmap.memory.NativeHeap;
 import io.orthant.bitmap.names.TagDictionary;
 import io.orthant.bitmap.names.TagSelection;
+import io.orthant.bitmap.storage.EditPosition;
 import io.orthant.bitmap.storage.RangeVersion;
 import java.lang.ref.Cleaner;
 import java.util.ArrayDeque;
@@ -247,19 +248,35 @@ public final class StoredSets implements AutoCloseable {
         /** Returns the set of a block, which {@code workspace} then holds, or null if none is stored for this version. */
         @Nullable
         Operand findSet(Workspace workspace, TagBlocks blocks, int block, boolean isCount, boolean addsScore) {
-            workspace.cost += Costs.SEARCH;
-            StoredSet set = setsByKey.get(computeKey(blocks, block, isCount));
-            Operand digits = set == null || set.isCount != isCount || !blocks.hasTagIds(block, set.tagIds)
-                    ? null
-                    : set.openDigits(workspace, version, dictionaryEpoch);
+            StoredSet set = lookUpSet(workspace, blocks, block, isCount);
+            Operand digits = set == null ? null : set.openDigits(workspace, version, dictionaryEpoch);
             if (set != null && digits != null) {
-                useCount.increment();
-                if (addsScore) {
-                    set.score = decayScore(set.score, set.scorePeriod, period) + set.savedCost;
-                    set.scorePeriod = period;
-                }
+                recordUse(set, addsScore ? set.savedCost : 0);
             }
             return digits;
+        }
+
+        /** Returns the {@link ChangeLog changes} of the rows in at least {@code threshold} of all tags, or null if they are unknown. */
+        int @Nullable [] readChanges(
+                Workspace workspace, TagBlocks blocks, int threshold, EditPosition since, int maxCount) {
+            StoredSet set = lookUpSet(workspace, blocks, 0, threshold > 1);
+            int[] changes = set == null
+                    ? null
+                    : set.readChanges(workspace, version, dictionaryEpoch, since, threshold, maxCount);
+            if (set != null && changes != null) {
+                recordUse(set, set.logSavedCost);
+            }
+            return changes;
+        }
+
+        /** Reports that {@link #readChanges} would have saved {@code savedCost}. */
+        void requestChanges(Workspace workspace, TagBlocks blocks, int threshold, long savedCost) {
+            StoredSet set = lookUpSet(workspace, blocks, 0, threshold > 1);
+            if (set == null || set.isDiscarded()) {
+                addScore(computeKey(blocks, 0, threshold > 1), savedCost, period);
+            } else {
+                set.startLog(workspace, version, dictionaryEpoch, savedCost);
+            }
         }
 
         /** @param buildCost that of scanning the block's tags */
@@ -311,6 +328,20 @@ public final class StoredSets implements AutoCloseable {
 
         void publishSet(StoredSet set) {
             addSet(set);
+        }
+
+        private @Nullable StoredSet lookUpSet(Workspace workspace, TagBlocks blocks, int block, boolean isCount) {
+            workspace.cost += Costs.SEARCH;
+            StoredSet set = setsByKey.get(computeKey(blocks, block, isCount));
+            return set != null && set.isCount == isCount && blocks.hasTagIds(block, set.tagIds) ? set : null;
+        }
+
+        private void recordUse(StoredSet set, long savedCost) {
+            useCount.increment();
+            if (savedCost > 0) {
+                set.score = decayScore(set.score, set.scorePeriod, period) + savedCost;
+                set.scorePeriod = period;
+            }
         }
 
         private long computeBytes(Candidate candidate) {

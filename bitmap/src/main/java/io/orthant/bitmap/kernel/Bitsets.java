@@ -122,6 +122,10 @@ public final class Bitsets {
         Memory.putInt(bitset, value >>> 5, Memory.getInt(bitset, value >>> 5) & ~(1 << value));
     }
 
+    public static void flipBit(long bitset, int value) {
+        Memory.putInt(bitset, value >>> 5, Memory.getInt(bitset, value >>> 5) ^ 1 << value);
+    }
+
     public static void setBit(long bitset, int value) {
         Memory.putInt(bitset, value >>> 5, Memory.getInt(bitset, value >>> 5) | 1 << value);
     }

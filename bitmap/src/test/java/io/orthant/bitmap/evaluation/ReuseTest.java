@@ -134,6 +134,42 @@ class ReuseTest {
         assertThat(storedSets.getBuildCount()).isLessThan(10);
     }
 
+    /** The edits of the newest tag are too many to probe, but few of them change the window. */
+    @ParameterizedTest
+    @ValueSource(strings = {"ANY(d*) AND NOT d1", "AT_LEAST(9, d*) AND NOT d1", "NOT AT_LEAST(2, d1 TO d23)"})
+    void updatesTheCountOfAStoredWindowFromItsOwnChanges(String expression) {
+        loadTags();
+        RangeStore store = stores.getFirst();
+        Stores.apply(
+                store, Kind.ADD, "d3", random.longs(3 * userCount, 0, userCount).toArray());
+        Stores.apply(
+                store, Kind.ADD, "d4", random.longs(3 * userCount, 0, userCount).toArray());
+        int updatedCount = 0;
+        for (int round = 0; round < 30; round++) {
+            long earlierCount = count(expression).getResult()[0];
+            EditPosition since = store.getVersion().getEditPosition();
+            for (int index = 0; index < 300; index++) {
+                Kind kind = index % 10 == 0 ? Kind.REMOVE : Kind.ADD;
+                Stores.apply(store, kind, kind == Kind.ADD ? "d22" : "d4", random.nextLong(userCount));
+                if (index == 150) {
+                    count(expression);
+                }
+            }
+            Plan plan = compile(expression);
+            assertThat(Evaluator.computeCountChange(plan, store.getVersion(), since, null, MemoryAccount.UNLIMITED))
+                    .isEmpty();
+
+            OptionalLong change =
+                    Evaluator.computeCountChange(plan, store.getVersion(), since, storedSets, MemoryAccount.UNLIMITED);
+
+            if (change.isPresent()) {
+                assertThat(earlierCount + change.getAsLong()).isEqualTo(Stores.count(store.getVersion(), expression));
+                updatedCount++;
+            }
+        }
+        assertThat(updatedCount).isGreaterThan(20);
+    }
+
     private SlicedEvaluation<long[]> count(String expression) {
         SlicedEvaluation<long[]> evaluation = Evaluator.startCounts(
                 List.of(compile(expression)), stores.getFirst().getVersion(), IdInterval.ALL, options);
@@ -242,9 +278,10 @@ class ReuseTest {
 
     /** Edits a few users often, so that edits of one row meet in several tags and undo each other. */
     private void applySmallUpdates(RangeStore store, IdInterval interval) {
-        long[] users = drawUsers(interval, 6);
+        int editCount = random.nextInt(5) == 0 ? 300 : 30;
+        long[] users = drawUsers(interval, editCount / 5);
         UpdateBatch.Builder batch = new UpdateBatch.Builder();
-        for (int index = 0; index < 30 && users.length > 0; index++) {
+        for (int index = 0; index < editCount && users.length > 0; index++) {
             long user =
                     random.nextBoolean() ? users[random.nextInt(users.length)] : interval.firstId() + random.nextInt(4);
             batch.append(random.nextInt(5) < 2 ? Kind.ADD : Kind.REMOVE, drawTag(), IdSet.of(user));
