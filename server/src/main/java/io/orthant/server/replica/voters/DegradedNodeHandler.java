@@ -4,6 +4,7 @@ import io.orthant.raft.Member;
 import io.orthant.server.replica.group.RaftChannel;
 import io.orthant.server.replica.group.Replica;
 import io.orthant.server.replica.group.ReplicaRegistry;
+import io.orthant.server.replica.range.RangeDescriptor;
 import io.orthant.server.replica.range.ReplicaTicks;
 import io.orthant.server.runtime.EventLoop;
 import java.util.concurrent.TimeUnit;
@@ -82,7 +83,8 @@ public final class DegradedNodeHandler {
 
     /** The order of the node IDs gives all ranges of a group one leader. Only the first in-sync voter starts a transfer. */
     private void handOverLeadership(Replica replica) {
-        if (!replica.isLeader()) {
+        // No update waits for the controller, and its successor would be as busy and start without its measurements.
+        if (!replica.isLeader() || replica.getRangeId() == RangeDescriptor.SYSTEM_RANGE_ID) {
             return;
         }
         RaftChannel channel = host.getChannel();
