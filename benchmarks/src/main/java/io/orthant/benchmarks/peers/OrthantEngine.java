@@ -22,7 +22,7 @@ import java.util.function.ToLongFunction;
 import java.util.stream.LongStream;
 import org.roaringbitmap.RoaringBitmap;
 
-/** The product's storage and evaluator, holding all tags. The updates are applied in place, so their tails are pending. */
+/** The product's storage and evaluator, holding all tags. The updates are applied in place, so the edited lists have gaps. */
 final class OrthantEngine implements Engine {
     private static final int MAX_LOAD_BATCH_BYTES = 4 << 20;
 
@@ -47,18 +47,20 @@ final class OrthantEngine implements Engine {
     private final NativeHeap heap = new NativeHeap(Long.MAX_VALUE);
     private final TimedWriter loader = new TimedWriter();
     private final TimedWriter updater = new TimedWriter();
-    private final List<RangeVersion> versions;
+    private final List<RangeStore> stores;
     private final long pairCount;
     private final IntFunction<String> tagNames;
+    private List<RangeVersion> versions;
 
     OrthantEngine(TagSource source, int rangeBits) {
         tagNames = source.tags().names();
         Evaluator.warmUp(() -> false);
-        versions = LongStream.range(0, Math.ceilDiv((long) source.chunkCount() << Dataset.CHUNK_BITS, 1L << rangeBits))
+        stores = LongStream.range(0, Math.ceilDiv((long) source.chunkCount() << Dataset.CHUNK_BITS, 1L << rangeBits))
                 .parallel()
                 .mapToObj(index ->
                         loadRange(source, new IdInterval(index << rangeBits, ((index + 1) << rangeBits) - 1)))
                 .toList();
+        versions = stores.stream().map(RangeStore::getVersion).toList();
         pairCount = versions.parallelStream()
                 .mapToLong(version -> AnalystQueries.sumBreakdown("ALL", version))
                 .sum();
@@ -97,6 +99,16 @@ final class OrthantEngine implements Engine {
         return versions;
     }
 
+    NativeHeap getHeap() {
+        return heap;
+    }
+
+    /** Invalidates the earlier {@link #getVersions versions}. It ignores the users above the last range. */
+    void applyRequest(UpdatePairs pairs) {
+        stores.forEach(store -> applyRequest(store, pairs));
+        versions = stores.stream().map(RangeStore::getVersion).toList();
+    }
+
     /** Counts the queries in one shared pass over each range, on the calling thread. */
     long[] countAll(List<PeerQuery> queries) {
         List<Plan> plans = queries.stream()
@@ -121,7 +133,7 @@ final class OrthantEngine implements Engine {
                 updater.pairCount().sum());
     }
 
-    private RangeVersion loadRange(TagSource source, IdInterval interval) {
+    private RangeStore loadRange(TagSource source, IdInterval interval) {
         RangeStore store = RangeStore.create(heap, interval);
         int fromChunk = (int) (interval.firstId() >> Dataset.CHUNK_BITS);
         int toChunk = (int) (interval.lastId() >> Dataset.CHUNK_BITS) + 1;
@@ -140,22 +152,25 @@ final class OrthantEngine implements Engine {
                 loader.applyBatch(store, builder.build());
             }
         }
-        for (UpdatePairs pairs : source.updates()) {
-            for (int index = 0; index < pairs.getPairCount(); index++) {
-                if (interval.contains(pairs.userIds()[index])) {
-                    int tag = pairs.ranks()[index];
-                    long[] userIds = {pairs.userIds()[index]};
-                    if (tag == UpdatePairs.ALL_TAGS) {
-                        builder.append(UpdateBatch.Kind.DELETE_USERS, "", userIds, 1);
-                    } else {
-                        UpdateBatch.Kind kind =
-                                pairs.isRemove()[index] ? UpdateBatch.Kind.REMOVE : UpdateBatch.Kind.ADD;
-                        builder.append(kind, tagNames.apply(tag), userIds, 1);
-                    }
+        source.updates().forEach(pairs -> applyRequest(store, pairs));
+        return store;
+    }
+
+    private void applyRequest(RangeStore store, UpdatePairs pairs) {
+        IdInterval interval = store.getVersion().getInterval();
+        UpdateBatch.Builder builder = new UpdateBatch.Builder();
+        for (int index = 0; index < pairs.getPairCount(); index++) {
+            if (interval.contains(pairs.userIds()[index])) {
+                int tag = pairs.ranks()[index];
+                long[] userIds = {pairs.userIds()[index]};
+                if (tag == UpdatePairs.ALL_TAGS) {
+                    builder.append(UpdateBatch.Kind.DELETE_USERS, "", userIds, 1);
+                } else {
+                    UpdateBatch.Kind kind = pairs.isRemove()[index] ? UpdateBatch.Kind.REMOVE : UpdateBatch.Kind.ADD;
+                    builder.append(kind, tagNames.apply(tag), userIds, 1);
                 }
             }
-            updater.applyBatch(store, builder.build());
         }
-        return store.getVersion();
+        updater.applyBatch(store, builder.build());
     }
 }

@@ -88,6 +88,13 @@ public final class PeerBenchmark implements Callable<Integer> {
             description = "Also times wide unions, AT_LEAST, overlaps and a breakdown on reference data.")
     boolean timesAnalystQueries;
 
+    @Option(
+            names = "--reuse",
+            paramLabel = "COUNTS",
+            description =
+                    "Also times this many counts of an analyst profile with shared passes, stored sets and updated counts.")
+    int reusingCountCount;
+
     @Option(names = "--queries", description = "Queries per row of the table.")
     int queriesPerKind = 16;
 
@@ -122,6 +129,9 @@ public final class PeerBenchmark implements Callable<Integer> {
             throw new CommandLine.ParameterException(
                     spec.commandLine(), "--archive, --analyst-queries and --threads exclude --profile " + profile);
         }
+        if (!isAnalyst && reusingCountCount > 0) {
+            throw new CommandLine.ParameterException(spec.commandLine(), "--reuse excludes --profile " + profile);
+        }
         TagSource source =
                 archive == null ? TagSource.generate(dataset, updateSeconds) : TagSource.readArchive(archive);
         QueryGenerator queries = new QueryGenerator(seed, source.tags().lastTag());
@@ -148,6 +158,9 @@ public final class PeerBenchmark implements Callable<Integer> {
             output.printf("%n%n");
             comparison.printStrategies(output);
             threadCounts.forEach(threadCount -> printThroughput(output, orthant, queries, threadCount));
+            if (reusingCountCount > 0) {
+                new ReuseBenchmark(orthant, dataset, source.updates().size(), reusingCountCount).printTable(output);
+            }
             if (timesAnalystQueries) {
                 new AnalystQueries(output, orthant.getVersions(), roundCount).printTable();
             }

@@ -46,9 +46,11 @@ class PeerBenchmarkTest {
                         "--peers=ROARING",
                         "--queries=4",
                         "--warm-up-rounds=0",
+                        "--reuse=128",
                         "--rounds=1");
         assertThat(exitCode).isZero();
-        assertThat(output.toString()).contains("| Threshold of visits |", "| OR of 1,000 |", "| Analyst mix |");
+        assertThat(output.toString())
+                .contains("| Threshold of visits |", "| OR of 1,000 |", "| Analyst mix |", "| Repeated after 6.5 s |");
     }
 
     @Test

@@ -42,7 +42,7 @@ final class ChangeLog {
     }
 
     void appendChange(int row, int level, boolean isDecrement) {
-        Memory.putLong(locateEntry(entryCount++), (long) level << Integer.SIZE | 2L * row + (isDecrement ? 1 : 0));
+        Memory.putLong(locateEntry(entryCount++), (long) level << Integer.SIZE | (2L * row + (isDecrement ? 1 : 0)));
     }
 
     /** Returns the changes of {@code level} in any order, or null if the log lacks the position or has over {@code maxCount} since. */

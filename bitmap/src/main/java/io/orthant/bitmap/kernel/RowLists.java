@@ -134,7 +134,7 @@ public final class RowLists {
             int tile = Math.min(row >>> IdInterval.CHUNK_BITS, tileCount - 1);
             int from = Memory.getInt(starts, tile);
             sum += Memory.getChar(
-                    values, from + ((char) row * (Memory.getInt(ends, tile) - from) >>> IdInterval.CHUNK_BITS));
+                    values, from + (((char) row * (Memory.getInt(ends, tile) - from)) >>> IdInterval.CHUNK_BITS));
         }
         return sum;
     }
@@ -155,9 +155,9 @@ public final class RowLists {
             int from = Memory.getInt(starts, tile);
             int length = Memory.getInt(ends, tile) - from;
             if (length > COMPARED_VALUES) {
-                int guess = value * length >>> IdInterval.CHUNK_BITS;
-                guess +=
-                        (int) ((long) (value - Memory.getChar(values, from + guess)) * length >> IdInterval.CHUNK_BITS);
+                int guess = (value * length) >>> IdInterval.CHUNK_BITS;
+                guess += (int)
+                        (((long) (value - Memory.getChar(values, from + guess)) * length) >> IdInterval.CHUNK_BITS);
                 // The clamps and the test have no branch, since the JIT would compile one for each.
                 int first = guess - COMPARED_VALUES / 2;
                 first &= ~(first >> 31);

@@ -32,17 +32,18 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
-/** A tag range also scans the names that only other ranges of the node have. That work is sliced, so a timeout ends it. */
+/** A tag range also resolves the names that only other ranges of the node have. That work is sliced, so a timeout ends it. */
 class TagRangeSlicingTest {
     private static final int FOREIGN_TAG_COUNT = 20_000;
-    private static final int OPERAND_COUNT = 10;
+    private static final int OPERAND_COUNT = 50;
 
     /** Only the first operand matches a tag of {@link #version}. */
     private static final String EXPRESSION = IntStream.range(0, OPERAND_COUNT)
             .mapToObj(index -> "sliced0 TO sliced" + (FOREIGN_TAG_COUNT - index))
             .collect(Collectors.joining(", ", "ANY(", ")"));
 
-    private static final int MIN_SLICE_COUNT = 2 * OPERAND_COUNT;
+    /** Resolving one operand cannot pause, and two or three must end a slice. */
+    private static final int MIN_SLICE_COUNT = 20;
 
     private final NativeHeap heap = new NativeHeap(0);
     private final RangeStore foreignStore = createStore(IntStream.range(0, FOREIGN_TAG_COUNT));
