@@ -5,6 +5,7 @@ import io.orthant.bitmap.expression.Lexer.Kind;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
@@ -32,6 +33,12 @@ public final class ExpressionParser {
     public static final int MAX_DEPTH = 64;
 
     private static final Pattern PERCENTAGE = Pattern.compile("100(\\.0{1,4})?|\\d{1,2}(\\.\\d{1,4})?");
+
+    private static final int RECENT_RANGE_BITS = 13;
+
+    /** Checking the bounds of a tag range takes longer than parsing the rest of a typical expression, and analysts use few. */
+    private static final AtomicReferenceArray<Expression.@Nullable TagRange> RECENT_RANGES =
+            new AtomicReferenceArray<>(1 << RECENT_RANGE_BITS);
 
     private final Lexer lexer;
     private final boolean hasFormat3Ranges;
@@ -241,12 +248,23 @@ public final class ExpressionParser {
         if (hasFormat3Ranges) {
             return acceptOperand(new Expression.TagRange(first, last, TagBounds.ofAllNames(first, last)));
         }
+        return acceptOperand(createTagRange(first, last));
+    }
+
+    private Expression.TagRange createTagRange(String first, String last) {
+        int index = ((31 * first.hashCode() + last.hashCode()) * 0x9E3779B9) >>> (Integer.SIZE - RECENT_RANGE_BITS);
+        Expression.TagRange range = RECENT_RANGES.get(index);
+        if (range != null && range.first().equals(first) && range.last().equals(last)) {
+            return range;
+        }
         String problem = TagBounds.findProblem(first, last);
         if (problem != null) {
             throw lexer.createError(
                     "the tag range " + TagNames.describe(first) + " TO " + TagNames.describe(last) + " " + problem);
         }
-        return acceptOperand(new Expression.TagRange(first, last));
+        range = new Expression.TagRange(first, last);
+        RECENT_RANGES.set(index, range);
+        return range;
     }
 
     private Expression parseSample() {

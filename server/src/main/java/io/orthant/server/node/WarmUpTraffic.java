@@ -34,13 +34,19 @@ final class WarmUpTraffic {
     private static final int UPDATES_PER_ROUND = 20;
     private static final int ROUNDS_PER_BULK_OPERATION = 8;
 
-    private static final Pattern PLACEHOLDER = Pattern.compile("\\?");
+    private static final Pattern PLACEHOLDER = Pattern.compile("[?#]");
     private static final List<String> TEMPLATES = List.of(
             "?",
             "? AND ? AND NOT ?",
             "(? OR ? OR ? OR ?) AND (? OR ? OR ?) AND NOT (? OR ?)",
             "(? OR ? OR ? OR ? OR ?) AND ".repeat(3) + "NOT (? OR ? OR ? OR ? OR ?)",
-            "? OR ".repeat(19) + "?");
+            "? OR ".repeat(19) + "?",
+            "ANY(#) AND (? OR ?) AND NOT ? AND ANY(?, ?, ?)",
+            "ANY(#) AND ? AND AT_LEAST(2, #)",
+            "? AND ANY(#) AND ANY(" + "?, ".repeat(40) + "?)");
+
+    /** Every other count is one of this many, so that it is computed from the edits. */
+    private static final int REPEATED_COUNT_COUNT = 200;
 
     private interface Operation {
         void run() throws IOException;
@@ -68,10 +74,14 @@ final class WarmUpTraffic {
         client.getAdmin().initialize(nodeCount);
         client.getAdmin().split(size.userCount() / 2);
         importBundle("t", 1);
+        List<String> repeated = Stream.generate(this::generateExpression)
+                .limit(REPEATED_COUNT_COUNT)
+                .toList();
         List<CompletableFuture<?>> senders = new ArrayList<>();
         for (int index = 0; index < size.countThreadCount(); index++) {
             senders.add(startSender(
-                    () -> client.count(generateExpression()),
+                    () -> client.count(
+                            drawInteger(2) == 0 ? generateExpression() : repeated.get(drawInteger(repeated.size()))),
                     roundCount * size.countsPerRound() / size.countThreadCount()));
         }
         for (int index = 0; index < UPDATE_THREAD_COUNT; index++) {
@@ -169,7 +179,14 @@ final class WarmUpTraffic {
     }
 
     private String generateExpression() {
-        return PLACEHOLDER.matcher(TEMPLATES.get(drawInteger(TEMPLATES.size()))).replaceAll(_ -> drawTag());
+        return PLACEHOLDER
+                .matcher(TEMPLATES.get(drawInteger(TEMPLATES.size())))
+                .replaceAll(match -> match.group().equals("?") ? drawTag() : drawTagRange());
+    }
+
+    private static String drawTagRange() {
+        int firstRank = 1 + drawInteger(100);
+        return "t" + firstRank + " TO t" + (firstRank + drawInteger(20));
     }
 
     private String drawTag() {

@@ -101,7 +101,7 @@ public final class ServerCommand implements Callable<Integer> {
             names = "--range-bytes",
             paramLabel = "N",
             description =
-                    "The size above which a range splits. Default: 1/64 of the memory, and at most a quarter of the heap, between 160 and 512 MiB.")
+                    "The size above which a range splits. Default: 1/48 of the memory, and at most a third of the heap, between 160 and 640 MiB.")
     private @Nullable Long rangeBytes;
 
     @Option(names = "--manual-placement", description = "Turn off automatic splits and balancing. Repair still runs.")

@@ -15,7 +15,7 @@ import picocli.CommandLine.Option;
 
 @Command(name = "tags", description = "List tags by name, with their sizes.")
 public final class TagsCommand implements Callable<Integer> {
-    private static final int PAGE_SIZE = 10_000;
+    private static final int PAGE_SIZE = 100_000;
 
     @Option(names = "--prefix", paramLabel = "PREFIX", description = "Only tags with this prefix.")
     private String prefix = "";

@@ -17,10 +17,10 @@ public record PlacementOptions(
     public static final long DEFAULT_RANGE_BYTES = 160L << 20;
 
     /** Every count pays for each range, and each range for each of its tags. A larger range would take too long to move. */
-    public static final long MAX_DEFAULT_RANGE_BYTES = 512L << 20;
+    public static final long MAX_DEFAULT_RANGE_BYTES = 640L << 20;
 
     /** Returns the default of {@code rangeBytes} on a node with this memory, and this heap for checkpoints and splits. */
     public static long computeDefaultRangeBytes(long memoryBytes, long heapBytes) {
-        return Math.clamp(Math.min(memoryBytes / 64, heapBytes / 4), DEFAULT_RANGE_BYTES, MAX_DEFAULT_RANGE_BYTES);
+        return Math.clamp(Math.min(memoryBytes / 48, heapBytes / 3), DEFAULT_RANGE_BYTES, MAX_DEFAULT_RANGE_BYTES);
     }
 }

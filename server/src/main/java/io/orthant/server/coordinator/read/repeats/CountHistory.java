@@ -30,6 +30,10 @@ public final class CountHistory {
         words = new long[WORDS_PER_REPLICA * replicaCount];
     }
 
+    public boolean isRepeated() {
+        return isRepeated;
+    }
+
     /** An index may have belonged to another replica, whose row epoch then matches no version of this one. */
     synchronized @Nullable StoredCount findCount(int replicaIndex) {
         int offset = WORDS_PER_REPLICA * replicaIndex;

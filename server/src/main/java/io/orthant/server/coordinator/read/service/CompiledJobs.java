@@ -10,7 +10,6 @@ import io.orthant.server.coordinator.read.protocol.Computation;
 import io.orthant.server.coordinator.read.protocol.Evaluation;
 import io.orthant.server.coordinator.read.protocol.Job;
 import io.orthant.server.coordinator.read.protocol.OperationDigest;
-import io.orthant.server.coordinator.read.protocol.RestoreVersions;
 import io.orthant.server.coordinator.read.repeats.CountHistory;
 import io.orthant.server.replica.range.ReadView;
 import io.orthant.server.replica.range.RestoreFence;
@@ -32,12 +31,14 @@ final class CompiledJobs {
         }
     }
 
-    private record CachedDigests(TagVersions versions, List<OperationDigest> digests) {}
+    private record CachedDigests(TagState state, List<OperationDigest> digests) {}
 
-    private record FoundOperands(TagVersions versions, long restoreVersion, boolean[] isFoundByOperand) {}
+    private record FoundOperands(TagState state, boolean[] isFoundByOperand, boolean[] hasPassedByJob) {}
 
     private final List<CompiledJob> jobs = new ArrayList<>();
     private final List<Count> counts = new ArrayList<>();
+    private final List<CompiledJob> repeatedJobs = new ArrayList<>();
+    private final IdInterval bounds;
     private final JobCosts costs;
     private final int valueCount;
 
@@ -50,17 +51,30 @@ final class CompiledJobs {
     private volatile @Nullable CachedDigests cachedDigests;
 
     /** The coordinator has validated the expressions. */
-    CompiledJobs(List<Job> sourceJobs, JobCosts costs, PlanCache cache, Function<String, CountHistory> historyFinder) {
+    CompiledJobs(
+            List<Job> sourceJobs,
+            IdInterval bounds,
+            JobCosts costs,
+            PlanCache cache,
+            Function<String, CountHistory> historyFinder) {
+        this.bounds = bounds;
         this.costs = costs;
         int totalValueCount = 0;
         int totalOperandCount = 0;
         for (Job job : sourceJobs) {
-            CompiledJob compiled = cache.compileJob(job);
-            for (int index = 0;
-                    compiled.sharesPass() && index < compiled.plans().size();
-                    index++) {
-                CountHistory history = historyFinder.apply(job.getExpressions().get(index));
-                counts.add(new Count(compiled.plans().get(index), history, costs, jobs.size(), compiled));
+            List<CountHistory> histories = CompiledJob.sharesPass(job)
+                    ? job.getExpressions().stream().map(historyFinder).toList()
+                    : List.of();
+            boolean isRepeated = job.pinId() == Job.NO_PIN
+                    && job.limit() == null
+                    && !histories.isEmpty()
+                    && histories.stream().allMatch(CountHistory::isRepeated);
+            CompiledJob compiled = isRepeated ? cache.compileRepeatedJob(job) : cache.compileJob(job);
+            if (isRepeated) {
+                repeatedJobs.add(compiled);
+            }
+            for (int index = 0; index < histories.size(); index++) {
+                counts.add(new Count(compiled.plans().get(index), histories.get(index), costs, jobs.size(), compiled));
             }
             jobs.add(compiled);
             totalOperandCount += job.operandCount();
@@ -101,7 +115,9 @@ final class CompiledJobs {
             long costPerPlanNanos) {
         Map<List<Long>, ReadView> stagedViews = readsStagedCopies ? createStagedViews(task, view) : Map.of();
         long[] values = new long[valueCount];
-        OperandCheck operandCheck = new OperandCheck(getFoundOperands(view));
+        TagState state = TagState.of(view);
+        FoundOperands found = getFoundOperands(state);
+        OperandCheck operandCheck = new OperandCheck(found.isFoundByOperand);
         List<String> tagNames = List.of();
         int countIndex = countOffset;
         int valueIndex = 0;
@@ -112,7 +128,7 @@ final class CompiledJobs {
             int offset = valueIndex;
             switch (compiled.job().computation()) {
                 case Computation.Count _ -> {
-                    if (compiled.sharesPass()) {
+                    if (CompiledJob.sharesPass(compiled.job())) {
                         System.arraycopy(results, countIndex, values, valueIndex, planCount);
                         countIndex += planCount;
                     } else if (costs.admitScan(jobIndex, compiled, version)) {
@@ -155,9 +171,13 @@ final class CompiledJobs {
                 case Computation.CheckTags _ -> {}
             }
             valueIndex += compiled.job().getValueCount();
-            operandCheck.addOperands(task, compiled.getCheckedOperands(), version);
-            operandCheck.addDays(compiled.days(), version);
+            if (found.hasPassedByJob[jobIndex]) {
+                operandCheck.skipOperands(compiled.job().operandCount());
+            } else {
+                found.hasPassedByJob[jobIndex] = operandCheck.addJob(compiled, version);
+            }
         }
+        operandCheck.searchMatches(task);
         return new Evaluation(
                 view.descriptor(),
                 interval,
@@ -166,26 +186,41 @@ final class CompiledJobs {
                 values,
                 operandCheck.createMissingWords(),
                 tagNames,
-                computeDigests(view, stagedViews),
+                computeDigests(view, state, stagedViews),
                 costPerPlanNanos * counts.size(),
-                RestoreVersions.readVersion(view.metadata()));
+                state.restoreVersion());
     }
 
-    /**
-     * Only a drop or a restore removes a tag. So a tag that one range knows also exists for the ranges that have applied the
-     * same operations and restore, and they skip the lookup. Workers race on the array, which costs at most a lookup.
-     */
-    private boolean[] getFoundOperands(ReadView view) {
-        long restoreVersion = RestoreVersions.readVersion(view.metadata());
+    /** Lets the repeats of the jobs skip their checks. No evaluation may be running. */
+    void finishJobs() {
         FoundOperands found = foundOperands;
-        if (found == null
-                || readsStagedCopies
-                || found.restoreVersion != restoreVersion
-                || !hasSameOperations(found.versions, view.tagVersions())) {
-            found = new FoundOperands(view.tagVersions(), restoreVersion, new boolean[operandCount]);
+        if (found != null && !readsStagedCopies) {
+            int operandIndex = 0;
+            for (int jobIndex = 0; jobIndex < jobs.size(); jobIndex++) {
+                int endIndex = operandIndex + jobs.get(jobIndex).job().operandCount();
+                while (operandIndex < endIndex && found.isFoundByOperand[operandIndex]) {
+                    operandIndex++;
+                }
+                if (operandIndex == endIndex) {
+                    jobs.get(jobIndex).recordPassedCheck(found.state, bounds);
+                }
+                operandIndex = endIndex;
+            }
+        }
+        repeatedJobs.forEach(CompiledJob::releaseOperands);
+    }
+
+    /** Ranges with an equal state skip the lookups that have succeeded. Workers race on the arrays, which costs at most a lookup. */
+    private FoundOperands getFoundOperands(TagState state) {
+        FoundOperands found = foundOperands;
+        if (found == null || readsStagedCopies || !found.state.equals(state)) {
+            found = new FoundOperands(state, new boolean[operandCount], new boolean[jobs.size()]);
+            for (int index = 0; !readsStagedCopies && index < jobs.size(); index++) {
+                found.hasPassedByJob[index] = jobs.get(index).hasPassedCheck(state, bounds);
+            }
             foundOperands = found;
         }
-        return found.isFoundByOperand;
+        return found;
     }
 
     private static List<String> readIdleTimes(
@@ -215,29 +250,27 @@ final class CompiledJobs {
         return stagedViews.getOrDefault(compiled.job().committedIds(), view);
     }
 
-    private List<OperationDigest> computeDigests(ReadView view, Map<List<Long>, ReadView> stagedViews) {
+    private List<OperationDigest> computeDigests(ReadView view, TagState state, Map<List<Long>, ReadView> stagedViews) {
         TagVersions versions = view.tagVersions();
         CachedDigests cached = cachedDigests;
-        if (!readsStagedCopies && cached != null && hasSameOperations(cached.versions, versions)) {
+        if (!readsStagedCopies && cached != null && cached.state.equals(state)) {
             return cached.digests;
         }
         if (!readsStagedCopies && versions.isEmpty()) {
             return List.of(new OperationDigest(versions.completedId(), versions.forgottenId(), List.of()));
         }
         List<OperationDigest> digests = jobs.stream()
-                .map(compiled -> DigestBuilder.computeDigest(
-                        compiled, getJobView(compiled, view, stagedViews).tagVersions(), versions))
+                .map(compiled -> readsStagedCopies
+                        ? DigestBuilder.computeDigest(
+                                compiled,
+                                getJobView(compiled, view, stagedViews).tagVersions(),
+                                versions)
+                        : compiled.getDigest(state, versions))
                 .toList();
         if (digests.stream().allMatch(digests.getFirst()::equals)) {
             digests = List.of(digests.getFirst());
         }
-        cachedDigests = new CachedDigests(versions, digests);
+        cachedDigests = new CachedDigests(state, digests);
         return digests;
-    }
-
-    private static boolean hasSameOperations(TagVersions left, TagVersions right) {
-        return left.completedId() == right.completedId()
-                && left.forgottenId() == right.forgottenId()
-                && left.resolvedIds().equals(right.resolvedIds());
     }
 }

@@ -1,5 +1,6 @@
 package io.orthant.server.coordinator.read.service;
 
+import io.orthant.bitmap.IdInterval;
 import io.orthant.server.coordinator.read.protocol.CostClass;
 import io.orthant.server.coordinator.read.protocol.Evaluation;
 import io.orthant.server.coordinator.read.protocol.Job;
@@ -30,6 +31,7 @@ final class FrameWork {
     }
 
     private final List<Job> jobs;
+    private final IdInterval bounds;
     private final RpcServer.ActiveCall call;
     private final Account account;
     private final EventLoop loop;
@@ -61,6 +63,7 @@ final class FrameWork {
         this.services = services;
         this.callback = callback;
         jobs = frame.jobs();
+        bounds = frame.bounds();
         costs = new JobCosts(frame.costClass(), jobs.size());
         long byteCount = 0;
         for (Job job : jobs) {
@@ -111,7 +114,7 @@ final class FrameWork {
             endStage(Stage.WORKER_QUEUE);
         }
         if (compiledJobs == null) {
-            compiledJobs = new CompiledJobs(jobs, costs, services.planCache(), services.repeats()::getHistory);
+            compiledJobs = new CompiledJobs(jobs, bounds, costs, services.planCache(), services.repeats()::getHistory);
         }
         retainCount++;
         return compiledJobs;
@@ -120,12 +123,19 @@ final class FrameWork {
     /** If memory is short, large plans are compiled again, so that they take none while no task has reserved it. */
     synchronized void releaseJobs() {
         if (--retainCount == 0 && !keepsPlans && compiledBytes > TaskMemory.EXEMPT_BYTES) {
-            compiledJobs = null;
+            discardJobs();
         }
     }
 
     private synchronized void releasePlans() {
         services.planCache().releaseBytes(keepsPlans ? compiledBytes : 0);
+        discardJobs();
+    }
+
+    private void discardJobs() {
+        if (compiledJobs != null) {
+            compiledJobs.finishJobs();
+        }
         compiledJobs = null;
     }
 

@@ -8,7 +8,7 @@ public final class JobTags {
     private JobTags() {}
 
     public static ReadTags findReadTags(Job job) {
-        CompiledJob compiled = CompiledJob.compile(job);
+        CompiledJob compiled = new CompiledJob(job);
         return new ReadTags(compiled.getReadTags(), compiled.readsKnownUsers());
     }
 }

@@ -8,10 +8,17 @@ import io.orthant.server.coordinator.read.protocol.CheckedDays;
 import io.orthant.server.coordinator.read.protocol.Operand;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 
 /** Finds the operands of a frame that one range lacks. Names are looked up at once, patterns and tag ranges in slices. */
 final class OperandCheck {
+    private record Search(List<Expression.TagMatcher> matchers, List<Integer> operandIndexes) {}
+
+    /** There is one version, unless jobs read staged copies. */
+    private final Map<RangeVersion, Search> searches = new LinkedHashMap<>();
+
     private final boolean[] isFoundByOperand;
 
     /** Includes the operands whose search has not finished. */
@@ -25,10 +32,32 @@ final class OperandCheck {
         this.isFoundByOperand = isFoundByOperand;
     }
 
-    /** Checks the operands of the next job, partly in a step of {@code task}. */
-    void addOperands(EvaluationTask task, List<Operand> operands, RangeVersion version) {
-        List<Expression.TagMatcher> matchers = new ArrayList<>();
-        List<Integer> matcherIndexes = new ArrayList<>();
+    /** Skips a job that is known to lack nothing. */
+    void skipOperands(int operandCount) {
+        operandIndex += operandCount;
+    }
+
+    /** Checks the operands and days of the next job, and returns whether all are known already. */
+    boolean addJob(CompiledJob job, RangeVersion version) {
+        int firstIndex = operandIndex;
+        addOperands(job.getCheckedOperands(), version);
+        addDays(job.days(), version);
+        return missingOperands.nextSetBit(firstIndex) < 0;
+    }
+
+    /** Adds the search for the patterns and tag ranges to {@code task}. Follows the last {@link #addJob}. */
+    void searchMatches(EvaluationTask task) {
+        searches.forEach((version, search) ->
+                task.addStep(Evaluator.startMatchSearch(search.matchers, version), hasMatch -> {
+                    for (int position = 0; position < hasMatch.length; position++) {
+                        if (hasMatch[position]) {
+                            markAsFound(search.operandIndexes.get(position));
+                        }
+                    }
+                }));
+    }
+
+    private void addOperands(List<Operand> operands, RangeVersion version) {
         for (Operand operand : operands) {
             int index = operandIndex++;
             if (isFoundByOperand[index]
@@ -38,23 +67,15 @@ final class OperandCheck {
             }
             missingOperands.set(index);
             if (operand.term() instanceof Expression.TagMatcher matcher) {
-                matchers.add(matcher);
-                matcherIndexes.add(index);
+                Search search =
+                        searches.computeIfAbsent(version, _ -> new Search(new ArrayList<>(), new ArrayList<>()));
+                search.matchers.add(matcher);
+                search.operandIndexes.add(index);
             }
-        }
-        if (!matchers.isEmpty()) {
-            task.addStep(Evaluator.startMatchSearch(matchers, version), hasMatch -> {
-                for (int position = 0; position < hasMatch.length; position++) {
-                    if (hasMatch[position]) {
-                        markAsFound(matcherIndexes.get(position));
-                    }
-                }
-            });
         }
     }
 
-    /** Checks the days of the job whose operands were added last. */
-    void addDays(CheckedDays days, RangeVersion version) {
+    private void addDays(CheckedDays days, RangeVersion version) {
         for (DateRange range : days.ranges()) {
             for (int dayIndex = 0; dayIndex < range.dayCount(); dayIndex++) {
                 int index = operandIndex++;
@@ -72,7 +93,7 @@ final class OperandCheck {
         return version.hasTag(tag) || (range.suffix().isEmpty() && version.hasTagWithPrefix(tag));
     }
 
-    /** Returns the words of the set of missing operands, which the steps then update. Follows the last {@link #addOperands}. */
+    /** Returns the words of the set of missing operands, which the steps then update. Follows the last {@link #addJob}. */
     long[] createMissingWords() {
         missingWords = missingOperands.toLongArray();
         return missingWords;

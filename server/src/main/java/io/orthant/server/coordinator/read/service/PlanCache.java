@@ -1,51 +1,94 @@
 package io.orthant.server.coordinator.read.service;
 
+import io.orthant.bitmap.evaluation.Plan;
 import io.orthant.server.coordinator.read.protocol.Job;
+import java.util.LinkedHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The most recently compiled jobs. In a large cluster a node gets the same job within milliseconds from the aggregator of
- * each slice in which it evaluates. It holds plans, never results. Any thread may call it.
+ * Compiled jobs: the most recent, and the counts that are repeated. In a large cluster a node gets the same job within milliseconds from
+ * the aggregator of each slice in which it evaluates. It holds plans, never results. Any thread may call it.
  */
 final class PlanCache {
     /** 60 ms of queries at 8,000 per second. */
-    private static final int ENTRY_COUNT = 512;
+    private static final int RECENT_JOB_COUNT = 512;
 
-    /** Keeps the cache within a few MB (I8). */
-    private static final int MAX_TEXT_LENGTH = 1_024;
+    /** Keeps the recent jobs within a few MB (I8). */
+    private static final int MAX_RECENT_TEXT_LENGTH = 1_024;
 
-    private final AtomicReferenceArray<@Nullable CompiledJob> entries = new AtomicReferenceArray<>(ENTRY_COUNT);
-
-    /** What unfinished frames may keep beside the entries, however long their ranges wait. */
+    /** Of the repeated counts, and likewise of what unfinished frames keep. With 2 GiB, that is about 30,000 audiences. */
     private static final int HEAP_DIVISOR = 16;
 
-    private final AtomicLong freeBytes;
+    /** A repeated count without its plans and text. */
+    private static final int ENTRY_BYTES = 400;
+
+    private final AtomicReferenceArray<@Nullable CompiledJob> recentJobs = new AtomicReferenceArray<>(RECENT_JOB_COUNT);
+
+    /** From the least to the most recently used. The lock of this object guards it and its size. */
+    private final LinkedHashMap<Job, CompiledJob> repeatedJobs = new LinkedHashMap<>(16, 0.75f, true);
+
+    private long repeatedBytes;
+    private final long maxRepeatedBytes;
+    private final AtomicLong freeFrameBytes;
 
     PlanCache(long heapBytes) {
-        freeBytes = new AtomicLong(heapBytes / HEAP_DIVISOR);
+        maxRepeatedBytes = heapBytes / HEAP_DIVISOR;
+        freeFrameBytes = new AtomicLong(heapBytes / HEAP_DIVISOR);
     }
 
     /** Returns whether a frame may keep plans of {@code byteCount} until it calls {@link #releaseBytes}. */
     boolean tryReserveBytes(long byteCount) {
-        return freeBytes.getAndUpdate(free -> free >= byteCount ? free - byteCount : free) >= byteCount;
+        return freeFrameBytes.getAndUpdate(free -> free >= byteCount ? free - byteCount : free) >= byteCount;
     }
 
     void releaseBytes(long byteCount) {
-        freeBytes.addAndGet(byteCount);
+        freeFrameBytes.addAndGet(byteCount);
     }
 
     CompiledJob compileJob(Job job) {
-        if (job.getExpressions().size() != 1 || job.getExpressions().getFirst().length() > MAX_TEXT_LENGTH) {
-            return CompiledJob.compile(job);
+        if (job.getExpressions().size() != 1 || job.getExpressions().getFirst().length() > MAX_RECENT_TEXT_LENGTH) {
+            return new CompiledJob(job);
         }
-        int index = Math.floorMod(job.getExpressions().getFirst().hashCode(), ENTRY_COUNT);
-        CompiledJob entry = entries.get(index);
+        int index = Math.floorMod(job.getExpressions().getFirst().hashCode(), RECENT_JOB_COUNT);
+        CompiledJob entry = recentJobs.get(index);
         if (entry == null || !entry.job().equals(job)) {
-            entry = CompiledJob.compile(job);
-            entries.set(index, entry);
+            entry = new CompiledJob(job);
+            recentJobs.set(index, entry);
         }
         return entry;
+    }
+
+    /** Like {@link #compileJob}, and keeps the result. The caller must {@link CompiledJob#releaseOperands release its operands} after use. */
+    CompiledJob compileRepeatedJob(Job job) {
+        Job key = job.withClientId(0);
+        CompiledJob entry = findRepeatedJob(key);
+        if (entry == null) {
+            entry = new CompiledJob(key);
+            addRepeatedJob(entry);
+        }
+        return entry;
+    }
+
+    private synchronized @Nullable CompiledJob findRepeatedJob(Job key) {
+        return repeatedJobs.get(key);
+    }
+
+    private synchronized void addRepeatedJob(CompiledJob entry) {
+        if (repeatedJobs.putIfAbsent(entry.job(), entry) == null) {
+            repeatedBytes += computeBytes(entry);
+        }
+        while (repeatedBytes > maxRepeatedBytes) {
+            repeatedBytes -= computeBytes(repeatedJobs.pollFirstEntry().getValue());
+        }
+    }
+
+    private static long computeBytes(CompiledJob entry) {
+        return ENTRY_BYTES
+                + entry.plans().stream().mapToLong(Plan::getHeapBytes).sum()
+                + entry.job().getExpressions().stream()
+                        .mapToLong(String::length)
+                        .sum();
     }
 }

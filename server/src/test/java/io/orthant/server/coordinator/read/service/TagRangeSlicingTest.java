@@ -74,6 +74,7 @@ class TagRangeSlicingTest {
     void theCheckForUnknownTagsIsSliced() {
         CompiledJobs jobs = new CompiledJobs(
                 List.of(new Job(new Computation.CheckTags(List.of(EXPRESSION), null), OPERAND_COUNT)),
+                IdInterval.ALL,
                 new JobCosts(CostClass.NARROW, 1),
                 new PlanCache(0),
                 _ -> {
