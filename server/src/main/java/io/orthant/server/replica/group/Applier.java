@@ -65,6 +65,9 @@ public final class Applier {
     /** How long a run waits for the running counts before it copies what it edits. New counts wait meanwhile. */
     private static final long MAX_LOCK_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
+    /** An edit of a list takes several times as long as one of a bitset, so tasks of equal size end far apart. */
+    private static final int TASKS_PER_CORE = 3;
+
     private static final long MEMORY_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
     interface Listener {
@@ -457,8 +460,7 @@ public final class Applier {
             List<Runnable> tasks;
             try {
                 results = applyEntries(entries, commands, maxDeltaBytes);
-                tasks = state.getStore()
-                        .createEditTasks(Math.max(1, environment.workers().getParallelism() / 2));
+                tasks = state.getStore().createEditTasks(getMaxTaskCount());
             } catch (UnreadableTagException e) {
                 return () -> failRun(e);
             }
@@ -471,6 +473,11 @@ public final class Applier {
                 queue.startWorkers();
             }
             return runEditTask(tasks.getFirst());
+        }
+
+        private int getMaxTaskCount() {
+            int coreCount = environment.workers().getParallelism();
+            return coreCount == 1 ? 1 : TASKS_PER_CORE * coreCount;
         }
 
         private void decodeEntries() {
