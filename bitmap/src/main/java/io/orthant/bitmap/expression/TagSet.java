@@ -2,14 +2,21 @@ package io.orthant.bitmap.expression;
 
 import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
 
-/** The tags that have one of {@code names} or start with one of {@code prefixes}, whether or not they exist. */
-public record TagSet(List<String> names, List<String> prefixes) {
+/** The tags that have one of {@code names}, start with one of {@code prefixes} or lie in one of {@code intervals}, whether or not they exist. */
+public record TagSet(List<String> names, List<String> prefixes, List<TagInterval> intervals) {
     public static final TagSet EMPTY = new TagSet(List.of(), List.of());
 
     public TagSet {
         names = names.stream().sorted().distinct().toList();
         prefixes = prefixes.stream().sorted().distinct().toList();
+        intervals = List.copyOf(intervals);
+    }
+
+    public TagSet(List<String> names, List<String> prefixes) {
+        this(names, prefixes, List.of());
     }
 
     public static TagSet ofName(String name) {
@@ -20,28 +27,89 @@ public record TagSet(List<String> names, List<String> prefixes) {
         return new TagSet(List.of(), List.of(prefix));
     }
 
+    public static TagSet ofInterval(TagInterval interval) {
+        return new TagSet(List.of(), List.of(), List.of(interval));
+    }
+
     /** Returns the tags that {@code expression} reads, with the whole prefix of each tag range. */
     public static TagSet of(Expression expression) {
         return new TagSet(expression.listTags(), expression.listPrefixes());
     }
 
+    public static TagSet unite(List<TagSet> sets) {
+        return new TagSet(
+                sets.stream().flatMap(set -> set.names.stream()).toList(),
+                sets.stream().flatMap(set -> set.prefixes.stream()).toList(),
+                sets.stream().flatMap(set -> set.intervals.stream()).distinct().toList());
+    }
+
     public boolean contains(String tag) {
-        return Collections.binarySearch(names, tag) >= 0 || hasPrefixOf(tag);
-    }
-
-    public boolean overlaps(TagSet other) {
-        return names.stream().anyMatch(other::contains)
-                || other.names.stream().anyMatch(this::hasPrefixOf)
-                || prefixes.stream().anyMatch(other::hasPrefixOf)
-                || other.prefixes.stream().anyMatch(this::hasPrefixOf);
-    }
-
-    private boolean hasPrefixOf(String text) {
+        if (Collections.binarySearch(names, tag) >= 0) {
+            return true;
+        }
         for (String prefix : prefixes) {
-            if (text.startsWith(prefix)) {
+            if (tag.startsWith(prefix)) {
+                return true;
+            }
+        }
+        for (TagInterval interval : intervals) {
+            if (interval.contains(tag)) {
                 return true;
             }
         }
         return false;
+    }
+
+    public boolean overlaps(TagSet other) {
+        if (containsAnyName(other) || other.containsAnyName(this)) {
+            return true;
+        }
+        return hasSpans()
+                && other.hasSpans()
+                && streamSpans().anyMatch(span -> other.streamSpans().anyMatch(span::overlaps));
+    }
+
+    /** The result has no prefixes. */
+    public TagSet intersect(TagSet other) {
+        return new TagSet(
+                Stream.concat(
+                                names.stream().filter(other::contains),
+                                other.names.stream().filter(this::contains))
+                        .toList(),
+                List.of(),
+                streamSpans()
+                        .flatMap(span -> other.streamSpans().map(part -> span.findPart(part.fromName(), part.toName())))
+                        .filter(Objects::nonNull)
+                        .toList());
+    }
+
+    /** Returns one interval for each name, prefix and interval. They may overlap. */
+    public Stream<TagInterval> streamIntervals() {
+        return Stream.concat(names.stream().map(TagInterval::ofName), streamSpans());
+    }
+
+    /** Returns the names, the prefixes and the bounds of the intervals. */
+    public Stream<String> streamStrings() {
+        return Stream.concat(
+                Stream.concat(names.stream(), prefixes.stream()),
+                intervals.stream().flatMap(interval -> Stream.of(interval.fromName(), interval.toName())));
+    }
+
+    private boolean containsAnyName(TagSet other) {
+        for (String name : other.names) {
+            if (contains(name)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private boolean hasSpans() {
+        return !prefixes.isEmpty() || !intervals.isEmpty();
+    }
+
+    /** Returns the prefixes and the intervals. */
+    private Stream<TagInterval> streamSpans() {
+        return Stream.concat(prefixes.stream().map(TagInterval::ofPrefix), intervals.stream());
     }
 }

@@ -4,6 +4,7 @@ import static io.orthant.bitmap.names.TagDictionary.KNOWN_USERS;
 
 import io.orthant.bitmap.IdInterval;
 import io.orthant.bitmap.expression.Expression;
+import io.orthant.bitmap.expression.TagInterval;
 import io.orthant.bitmap.expression.TagSet;
 import io.orthant.bitmap.ids.IdSet;
 import io.orthant.bitmap.ids.UpdateBatch;
@@ -121,7 +122,7 @@ final class RangeContent {
         return fork;
     }
 
-    /** Returns a fork without the tags outside {@code tags}. It holds unsaved edits only if a cold tag needs them. */
+    /** Returns a fork without the tags outside {@code tags}, which has no intervals. It holds unsaved edits only if a cold tag needs them. */
     RangeContent forkTags(TagSet tags) {
         IntStream matches = tags.prefixes().stream()
                 .flatMapToInt(prefix -> Arrays.stream(
@@ -273,7 +274,18 @@ final class RangeContent {
                 .filter(directory::hasTag);
         IntStream matches =
                 tags.prefixes().stream().map(TagKey::of).map(toCopy).flatMapToInt(prefix -> streamIds(prefix, prefix));
-        return TagSelection.ofIds(IntStream.concat(named, matches).toArray()).toIds();
+        IntStream enclosed = tags.intervals().stream().flatMapToInt(bounds -> streamIds(bounds, toCopy));
+        return TagSelection.ofIds(IntStream.concat(IntStream.concat(named, matches), enclosed)
+                        .toArray())
+                .toIds();
+    }
+
+    private IntStream streamIds(TagInterval bounds, UnaryOperator<TagKey> toCopy) {
+        byte[] toName = toCopy.apply(TagKey.of(bounds.toName())).getName();
+        return streamIds(
+                        toCopy.apply(TagKey.of(bounds.computeCommonPrefix())),
+                        toCopy.apply(TagKey.of(bounds.fromName())))
+                .takeWhile(tagId -> Arrays.compareUnsigned(names.getName(tagId), toName) < 0);
     }
 
     /** Returns a tag's rows, including hidden ones. A cold tag stays cold. */

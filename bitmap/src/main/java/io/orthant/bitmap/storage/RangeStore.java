@@ -395,8 +395,10 @@ public final class RangeStore implements AutoCloseable {
     private void recordChange(long retainedBytes, Consumer<RangeContent> edit) {
         if (runningCheckpoint != null && runningCheckpoint.isRenumbering()) {
             int clockSeconds = getClockSeconds();
+            int birthSeconds = content.birthSeconds;
             runningCheckpoint.changesToReplay.add(target -> {
                 target.clockSeconds = clockSeconds;
+                target.birthSeconds = birthSeconds;
                 edit.accept(target);
             });
             replayBytes += retainedBytes;

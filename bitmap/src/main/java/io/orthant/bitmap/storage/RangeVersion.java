@@ -251,7 +251,7 @@ public final class RangeVersion {
         return getContent().directory.estimateBytes();
     }
 
-    /** Returns a hash of all tags, also the internal ones, that does not depend on row numbers. Reads all. */
+    /** Returns a hash of all tags, also the internal ones that have members, which does not depend on row numbers. Reads all. */
     public long computeDigest() {
         return computeDigest(() -> {});
     }
@@ -265,7 +265,7 @@ public final class RangeVersion {
                 tagId = content.directory.findNextTag(tagId + 1)) {
             TagKey key = TagKey.of(content.names, tagId);
             RowSet rows = rowFilter.apply(content.readRows(tagId));
-            if ((!key.isAlwaysResident() && ownsTag(key)) || rows.countRows(0) > 0) {
+            if ((!key.isInternal() && ownsTag(key)) || rows.countRows(0) > 0) {
                 long digest = ValueTags.digestValues(content, tagId, rows, pause);
                 for (IdSet part : rows) {
                     digest += content.dictionary.digestRows(part);

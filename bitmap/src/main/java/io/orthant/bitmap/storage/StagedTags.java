@@ -3,6 +3,7 @@ package io.orthant.bitmap.storage;
 import static io.orthant.bitmap.names.TagDictionary.KNOWN_USERS;
 
 import io.orthant.bitmap.expression.TagSet;
+import io.orthant.bitmap.ids.IdSet;
 import io.orthant.bitmap.ids.IdSets;
 import io.orthant.bitmap.ids.UpdateBatch;
 import io.orthant.bitmap.names.TagDictionary;
@@ -41,17 +42,24 @@ final class StagedTags {
     }
 
     void switchTags(TagSwitch tagSwitch) {
-        RowSet newUsers = readCopy(tagSwitch.newUsersTag());
-        if (newUsers.countRows(0) > 0) {
-            writer.replaceTag(
-                    KNOWN_USERS,
-                    content.readRows(KNOWN_USERS)
-                            .unite(content.createRowFilter().apply(newUsers)));
-            content.dictionary.setUserCount(content.readRows(KNOWN_USERS).countRows());
-        }
-        for (int tagId : content.listIds(tagSwitch.targets(), UnaryOperator.identity())) {
-            if (!content.hasTag(content.findId(TagKey.of(content.names, tagId).toStagedKey()))) {
+        addKnownUsers(readCopy(tagSwitch.newUsersTag()));
+        TagSet targets = tagSwitch.targets();
+        TagSet stampedTargets = new TagSet(targets.names(), targets.prefixes());
+        RangeVersion version = new RangeVersion(content);
+        for (int tagId : content.listIds(targets, UnaryOperator.identity())) {
+            TagKey key = TagKey.of(content.names, tagId);
+            if (content.hasTag(content.findId(key.toStagedKey()))) {
+                continue;
+            }
+            if (!tagSwitch.keepsTags() || !version.ownsTag(key)) {
                 writer.dropTag(tagId);
+            } else if (stampedTargets.contains(key.toString())) {
+                writer.replaceTag(tagId, RowSet.EMPTY);
+            } else if (version.getMemberBound(tagId) != 0) {
+                int addSeconds = Slots.getAddSeconds(content.directory.findSlot(tagId));
+                writer.replaceTag(tagId, RowSet.EMPTY);
+                // The replacement has made the slot writable, and has marked it for the next checkpoint.
+                Slots.setAddSeconds(content.directory.findSlot(tagId), addSeconds);
             }
         }
         try (TagDictionary.Pin pin = content.names.pinIds()) {
@@ -61,6 +69,20 @@ final class StagedTags {
                         pin.provideId(
                                 TagKey.of(content.names, copyId).toLiveKey().getName()));
                 writer.dropTag(copyId);
+            }
+        }
+    }
+
+    /** Edits only the unknown ones, since a replacement of the known users would invalidate every stored result. */
+    private void addKnownUsers(RowSet users) {
+        if (users.countRows(0) > 0) {
+            IdSet rows = content.createRowFilter()
+                    .apply(users)
+                    .subtract(content.readRows(KNOWN_USERS))
+                    .collectRows();
+            if (!rows.isEmpty()) {
+                writer.editTag(KNOWN_USERS, rows::openCursor, true);
+                content.dictionary.addUserCount(rows.getCardinality());
             }
         }
     }

@@ -9,7 +9,6 @@ import java.io.IOException;
 import java.lang.reflect.Field;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 
@@ -57,16 +56,16 @@ class FormatVersionTest {
                 .isEqualTo(Files.readString(SCHEMA_DIRECTORY.resolve("directory-1.txt")));
     }
 
-    /** The conversion copies commands and tag images unchanged, so their types may only gain alternatives at the end of a union. */
+    /** The conversion copies commands and tag images unchanged, so their decoders may only gain alternatives at the end of a union. */
     @Test
     void commandsAndTagImagesOfFormat3KeepTheirEncoding() throws Exception {
-        List<Class<? extends Record>> types =
-                Command.TYPES.subList(0, Command.TYPES.indexOf(Command.ApplyWrites.class));
-        String commandSchema = new RecordCodec(types).describeSchema();
+        String commandSchema =
+                ((RecordCodec) readConstant("replica.state.RangeState", "FORMAT_3_DECODER")).describeSchema();
         assertThat(removeAlternatives(
                         commandSchema, Set.of("LoadStreams", "MeasureTargets", "FindUnknownUsers", "Define")))
                 .isEqualTo(Files.readString(SCHEMA_DIRECTORY.resolve("log-command-3.txt")));
-        String imageSchema = ((RecordCodec) readConstant("replica.range.TagImage", "CODEC")).describeSchema();
+        String imageSchema =
+                ((RecordCodec) readConstant("replica.range.TagImage", "FORMAT_3_DECODER")).describeSchema();
         assertThat(removeAlternatives(imageSchema, Set.of("Define")))
                 .isEqualTo(Files.readString(SCHEMA_DIRECTORY.resolve("log-tags-3.txt")));
     }

@@ -17,6 +17,7 @@ import io.orthant.server.replica.range.TagImage;
 import io.orthant.server.replica.range.Write;
 import io.orthant.server.replica.tags.TagOperation;
 import io.orthant.server.replica.tags.TagOperationRegistry;
+import io.orthant.server.replica.tags.TagRecord;
 import io.orthant.server.replica.tags.TagStep;
 import java.time.Duration;
 import java.util.Base64;
@@ -144,8 +145,13 @@ class ErasureTest extends ReplicaHostFixture {
         TagImage expired = createTagImage("n1");
         TagImage retained = createTagImage("n2");
         assertThat(expired.versions().forgottenId()).isOne();
-        assertThat(expired.versions().idsByTag()).containsEntry("open", 3L).doesNotContainKey(SECRET);
-        assertThat(retained.versions().idsByTag()).containsOnlyKeys("open", SECRET);
+        assertThat(expired.versions().records())
+                .contains(new TagRecord("open", null, 3))
+                .extracting(TagRecord::fromName)
+                .doesNotContain(SECRET);
+        assertThat(retained.versions().records())
+                .extracting(TagRecord::fromName)
+                .containsExactlyInAnyOrder("open", SECRET);
         assertThat(expired.computeDigest()).isEqualTo(retained.computeDigest());
     }
 
@@ -163,7 +169,9 @@ class ErasureTest extends ReplicaHostFixture {
         simulation.waitUntil(() -> hosts.get("n1").findReplica(0) != null, TIMEOUT);
 
         assertThat(createTagImage("n1").versions().forgottenId()).isEqualTo(3);
-        assertThat(createTagImage("n1").versions().idsByTag().values()).containsExactly(1L, 3L);
+        assertThat(createTagImage("n1").versions().records())
+                .extracting(TagRecord::operationId)
+                .containsExactly(1L, 3L);
     }
 
     private TagImage createTagImage(String nodeId) {

@@ -77,8 +77,9 @@ class LargeTagStepTest extends AdmissionFixture {
                 .findReplica(rangeId)
                 .getView()
                 .tagVersions()
-                .idsByTag()
-                .firstKey();
+                .records()
+                .getFirst()
+                .fromName();
     }
 
     private void splitRanges() {

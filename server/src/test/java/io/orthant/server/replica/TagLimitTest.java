@@ -22,7 +22,6 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The names have 250 bytes, so the followers' limit of 12.3 MiB is about 40,000 tags. The leader's is twice that. */
 class TagLimitTest extends AdmissionFixture {
@@ -77,7 +76,7 @@ class TagLimitTest extends AdmissionFixture {
             }
         }
 
-        assertThat(maskCount).isBetween(28_000, 30_000);
+        assertThat(maskCount).isBetween(33_000, 35_000);
         assertThat(removeUser("city:absent", maskCount, 1_000)).isEqualTo(Outcome.TAG_LIMIT);
         assertThat(removeUser("city:absent", 0, 1_000)).isEqualTo(Outcome.DONE);
         assertThat(removeUser("city:old", 0, 1_000)).isEqualTo(Outcome.DONE);
@@ -106,7 +105,6 @@ class TagLimitTest extends AdmissionFixture {
     }
 
     @Test
-    @ExpectedToFail(value = "staged copies of existing tags are not charged", withExceptions = AssertionError.class)
     void prefixReplaceKeepsAFollowerWithinItsLimit() {
         for (int firstIndex = 0; firstIndex < 24_000; firstIndex += 8_000) {
             assertThat(addTags("city:", firstIndex, 8_000)).isEqualTo(Outcome.DONE);

@@ -2,6 +2,7 @@ package io.orthant.testkit.simulator;
 
 import io.orthant.bitmap.Decimals;
 import io.orthant.bitmap.IdInterval;
+import io.orthant.bitmap.expression.TagInterval;
 import io.orthant.bitmap.expression.TagSet;
 import io.orthant.bitmap.ids.IdSet;
 import io.orthant.bitmap.ids.IdValues;
@@ -183,17 +184,28 @@ record ModelWrite(
         UpdateBatch.Builder builder = new UpdateBatch.Builder();
         input.appendTo(builder, producer);
         UpdateBatch batch = builder.build();
+        // An interval ends where that of the next tag starts, and its ranges stage no copy before their first member.
+        TagSet targets = switch (Long.bitCount(users) % 3) {
+            case 0 -> TagSet.ofName(name);
+            case 1 -> TagSet.ofPrefix(name);
+            default -> TagSet.ofInterval(new TagInterval(name, Users.getTagName(producer, tag + 1)));
+        };
         return new ModelWrite(
-                "replace " + name + " by " + input,
-                (core, options) -> replaceTag(core, name, batch, options),
+                "replace " + targets + " by " + input,
+                (core, options) -> replaceTags(core, targets, batch, options),
                 (chunk, state) -> input.applyTo(chunk, state.withMembers(tag, 0)),
                 null,
                 new TagChange(tag, List.of(), true));
     }
 
     static CompletableFuture<Void> replaceTag(NodeCore core, String tag, UpdateBatch members, WriteOptions options) {
+        return replaceTags(core, TagSet.ofName(tag), members, options);
+    }
+
+    private static CompletableFuture<Void> replaceTags(
+            NodeCore core, TagSet targets, UpdateBatch members, WriteOptions options) {
         return core.getTagOperations()
-                .beginReplacement(TagSet.ofName(tag), options)
+                .beginReplacement(targets, options)
                 .thenCompose(replacement -> replacement
                         .addMembers(members)
                         .thenCompose(_ -> replacement.commit())

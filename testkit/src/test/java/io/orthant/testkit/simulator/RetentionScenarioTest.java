@@ -15,6 +15,7 @@ import io.orthant.server.coordinator.write.protocol.WriteOptions;
 import io.orthant.server.node.NodeCore;
 import io.orthant.server.placement.cluster.CommandOptions;
 import io.orthant.server.replica.range.RangeDescriptor;
+import io.orthant.server.replica.tags.TagRecord;
 import io.orthant.server.simulated.SimulatedNetwork;
 import java.util.List;
 import java.util.Map;
@@ -167,13 +168,16 @@ class RetentionScenarioTest {
         scenario.runForMillis(10_000);
 
         assertThat(listTags("t:")).isEmpty();
-        Map<String, Long> operationIds = scenario.getNode("n1")
+        Map<String, Long> operationIds = scenario
+                .getNode("n1")
                 .findCore()
                 .getReplicas()
                 .findReplica(RangeDescriptor.toRangeId(0))
                 .getView()
                 .tagVersions()
-                .idsByTag();
+                .records()
+                .stream()
+                .collect(Collectors.toMap(TagRecord::fromName, TagRecord::operationId));
         assertThat(operationIds).hasSize(tagCount);
         assertThat(operationIds.keySet().stream()
                         .collect(Collectors.groupingBy(operationIds::get, Collectors.counting()))

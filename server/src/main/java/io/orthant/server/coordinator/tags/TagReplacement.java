@@ -55,10 +55,14 @@ public final class TagReplacement {
     }
 
     private static OrthantException createShrinkageError(TagSet target, long currentCount, long stagedCount) {
-        String name = target.names().isEmpty()
-                ? "the tags of the prefix "
-                        + TagNames.describe(target.prefixes().getFirst())
-                : "the tag " + TagNames.describe(target.names().getFirst());
+        String text = TagNames.describe(target.streamStrings().findFirst().orElseThrow());
+        String name = !target.names().isEmpty()
+                ? "the tag " + text
+                : !target.prefixes().isEmpty()
+                        ? "the tags of the prefix " + text
+                        : "the tags "
+                                + TagNames.describe(
+                                        target.intervals().getFirst().toString());
         return new OrthantException(
                 ErrorCode.INVALID_REQUEST,
                 "the replace would shrink " + name + " from " + currentCount + " to " + stagedCount

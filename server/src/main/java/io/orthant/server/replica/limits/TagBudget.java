@@ -120,6 +120,9 @@ public final class TagBudget {
                 return maxBytes;
             }
         }
+        if (operation instanceof Operation.ChangeTags(TagStep.StageMembers _)) {
+            return countNewBytes(operation, view, freeBytes, this::getNewCopyBytes);
+        }
         long copyCount = operation instanceof Operation.ChangeTags ? 2 : 1;
         return countNewBytes(
                 operation,
@@ -155,13 +158,21 @@ public final class TagBudget {
 
     /** A name is not new if the node has the tag or its staged copy. */
     private long getNewNameBytes(byte[] bytes, int offset, int length) {
-        if (dictionary.isReferenced(bytes, offset, length)) {
-            return 0;
-        }
-        byte[] stagedName = TagKey.of(bytes, offset, length).toStagedKey().getName();
-        return dictionary.isReferenced(stagedName, 0, stagedName.length)
+        return dictionary.isReferenced(bytes, offset, length) || hasStagedName(bytes, offset, length)
                 ? 0
                 : TagDictionary.NAME_OVERHEAD_BYTES + (long) length;
+    }
+
+    /** Returns the cost of a staged copy, and of the tag that its switch creates. */
+    private long getNewCopyBytes(byte[] bytes, int offset, int length) {
+        return hasStagedName(bytes, offset, length)
+                ? 0
+                : TagDictionary.NAME_OVERHEAD_BYTES + length + getNewNameBytes(bytes, offset, length);
+    }
+
+    private boolean hasStagedName(byte[] bytes, int offset, int length) {
+        byte[] stagedName = TagKey.of(bytes, offset, length).toStagedKey().getName();
+        return dictionary.isReferenced(stagedName, 0, stagedName.length);
     }
 
     /** Returns the cost of the sets that {@link TagStager} needs for {@code update}. */

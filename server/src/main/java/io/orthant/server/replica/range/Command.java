@@ -7,15 +7,17 @@ import java.util.Map;
 
 /** The payload of a log entry. An entry with an empty payload only starts a term or changes the members. */
 public sealed interface Command {
+    /** The types before {@link ApplyWrites} are encoded as in log format 3; see {@code TagFormat3}. */
     List<Class<? extends Record>> TYPES = List.of(
             ApplyWriteV1.class,
             Format3.Split.class,
             CompareDigests.class,
             AdvanceClock.class,
-            ApplyWrite.class,
+            Format3.ApplyWrite.class,
             Reconcile.class,
             ApplyWrites.class,
-            Split.class);
+            Split.class,
+            ApplyWrite.class);
 
     /**
      * @param elapsedMillis monotonic time since this leader's previous write, so no clock jump expires a producer
@@ -60,6 +62,8 @@ public sealed interface Command {
     /** Commands that only logs of the formats 1 to 3 have, under their names of that time. */
     interface Format3 {
         record Split(long atId) {}
+
+        record ApplyWrite(Write write, long elapsedMillis, int maxProducerCount) {}
     }
 
     /** Each replica computes a digest of its content at this index and sends it to the others. */

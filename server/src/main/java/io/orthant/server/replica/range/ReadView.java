@@ -1,5 +1,6 @@
 package io.orthant.server.replica.range;
 
+import io.orthant.bitmap.expression.TagSet;
 import io.orthant.bitmap.storage.RangeVersion;
 import io.orthant.bitmap.storage.TagSwitch;
 import io.orthant.server.replica.definitions.Catalog;
@@ -40,16 +41,16 @@ public record ReadView(
     }
 
     /**
-     * Returns this version as it would be after the switch of those of {@code committedIds} that are staged here. It copies
-     * their tags, so the event loop must not call it. The caller must release the data of the result.
+     * Returns this version as it would be after the switch of those of {@code committedIds} that are staged here. Of the tags, only
+     * {@code readTags} may be read. It takes time for each of those, so the event loop must not call it. The caller must release the data of the result.
      */
-    public ReadView withCommitted(Collection<Long> committedIds) {
+    public ReadView withCommitted(Collection<Long> committedIds, TagSet readTags) {
         TagVersions versions = tagVersions;
         List<TagSwitch> switches = new ArrayList<>();
         for (TagChange change : tagVersions.staged()) {
             if (committedIds.contains(change.operationId())) {
                 versions = versions.withSwitched(change);
-                switches.add(change.toSwitch());
+                switches.add(change.toSwitch().restrictTo(readTags));
             }
         }
         RangeVersion switched = switches.isEmpty() ? data().retain() : data().withSwitchedTags(switches);
@@ -64,6 +65,10 @@ public record ReadView(
                 streams,
                 catalog,
                 clockMillis);
+    }
+
+    public ReadView withCommitted(Collection<Long> committedIds) {
+        return withCommitted(committedIds, TagSet.ofPrefix(""));
     }
 
     public ReadView withoutData() {

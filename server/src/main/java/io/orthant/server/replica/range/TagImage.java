@@ -1,6 +1,7 @@
 package io.orthant.server.replica.range;
 
 import io.orthant.server.codec.RecordCodec;
+import io.orthant.server.replica.tags.TagFormat3;
 import io.orthant.server.replica.tags.TagOperationRegistry;
 import io.orthant.server.replica.tags.TagVersions;
 import java.nio.ByteBuffer;
@@ -15,19 +16,20 @@ import java.util.TreeMap;
  * the {@link RangeImage}, so an image of disk format 1 needs no migration.
  */
 public record TagImage(TagVersions versions, TagOperationRegistry registry) {
-    private static final String METADATA_KEY = "tag-operations";
+    private static final String METADATA_KEY = "tag-operations-4";
+    private static final String FORMAT_3_KEY = "tag-operations";
     private static final RecordCodec CODEC = new RecordCodec(List.of(TagImage.class));
+    private static final RecordCodec FORMAT_3_DECODER = CODEC.withPredecessors(TagFormat3.PREDECESSORS);
     private static final TagImage EMPTY = new TagImage(TagVersions.EMPTY, TagOperationRegistry.EMPTY);
 
     /** Decodes the entry of {@code metadata} and removes it. */
     static TagImage takeFrom(Map<String, String> metadata) {
-        String value = metadata.remove(METADATA_KEY);
-        if (value == null) {
-            return EMPTY;
-        }
-        TagImage image =
-                (TagImage) CODEC.decode(ByteBuffer.wrap(Base64.getDecoder().decode(value)));
-        return new TagImage(image.versions.withInternedNames(), image.registry);
+        boolean isFormat3 = metadata.containsKey(FORMAT_3_KEY);
+        String value = metadata.remove(isFormat3 ? FORMAT_3_KEY : METADATA_KEY);
+        return value == null
+                ? EMPTY
+                : (TagImage) (isFormat3 ? FORMAT_3_DECODER : CODEC)
+                        .decode(ByteBuffer.wrap(Base64.getDecoder().decode(value)));
     }
 
     /** Returns a copy of {@code metadata} with this image. */

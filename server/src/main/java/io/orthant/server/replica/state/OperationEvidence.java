@@ -1,13 +1,12 @@
 package io.orthant.server.replica.state;
 
-import io.orthant.bitmap.expression.TagSet;
 import io.orthant.server.replica.range.ReadView;
 import io.orthant.server.replica.tags.TagOperationRegistry.OpenOperation;
 import io.orthant.server.replica.tags.TagOperationRegistry.State;
+import io.orthant.server.replica.tags.TagRecord;
 import io.orthant.server.replica.tags.TagStep;
 import io.orthant.server.replica.tags.TagVersions;
-import java.util.Collections;
-import java.util.IdentityHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
@@ -17,7 +16,7 @@ import java.util.TreeSet;
  * What some replicas prove of the saves, replaces and drops in all ranges.
  *
  * @param lastId the highest operation ID that they have seen
- * @param idsByTarget the last committed operation on each tag, and on each prefix, which ends with "*"
+ * @param idsByTarget the last committed operation on each {@code TagInterval}, by its text
  */
 public record OperationEvidence(long lastId, Set<Long> committedIds, Map<String, Long> idsByTarget) {
     /** Unites the evidence of replicas or nodes. */
@@ -25,8 +24,8 @@ public record OperationEvidence(long lastId, Set<Long> committedIds, Map<String,
         private final Set<Long> committedIds = new TreeSet<>();
         private final Map<String, Long> idsByTarget = new TreeMap<>();
 
-        /** The ranges of a node share their maps of records, which have thousands of entries. */
-        private final Set<Map<String, Long>> visitedMaps = Collections.newSetFromMap(new IdentityHashMap<>());
+        /** The ranges of a node mostly have the same records, of which there are thousands. */
+        private List<TagRecord> visitedRecords = List.of();
 
         private long lastId;
 
@@ -50,10 +49,10 @@ public record OperationEvidence(long lastId, Set<Long> committedIds, Map<String,
             addId(ReconciliationKeys.readOperationId(view.metadata()));
             versions.staged().forEach(change -> addId(change.operationId()));
             versions.resolvedIds().forEach(this::addId);
-            if (visitedMaps.add(versions.idsByTag())) {
-                versions.idsByTag().forEach(this::addTarget);
+            if (!versions.records().equals(visitedRecords)) {
+                visitedRecords = versions.records();
+                visitedRecords.forEach(entry -> addTarget(entry.getTags().toString(), entry.operationId()));
             }
-            versions.idsByPrefix().forEach((prefix, operationId) -> addTarget(prefix + "*", operationId));
             view.tagRegistry().recentOutcomes().forEach((operationId, state) -> {
                 if (state == State.COMMITTED) {
                     committedIds.add(operationId);
@@ -61,9 +60,11 @@ public record OperationEvidence(long lastId, Set<Long> committedIds, Map<String,
             });
             for (OpenOperation open : view.tagRegistry().openOperations().values()) {
                 if (open.state() == State.COMMITTED) {
-                    TagSet targets = open.begin().operation().targets();
-                    targets.names().forEach(tag -> addTarget(tag, open.operationId()));
-                    targets.prefixes().forEach(prefix -> addTarget(prefix + "*", open.operationId()));
+                    open.begin()
+                            .operation()
+                            .targets()
+                            .streamIntervals()
+                            .forEach(tags -> addTarget(tags.toString(), open.operationId()));
                 }
             }
         }

@@ -31,6 +31,7 @@ import io.orthant.server.replica.range.TagImage;
 import io.orthant.server.replica.range.Write;
 import io.orthant.server.replica.streams.IngestReply;
 import io.orthant.server.replica.streams.StreamTable;
+import io.orthant.server.replica.tags.TagFormat3;
 import io.orthant.server.replica.tags.TagOperationRegistry;
 import io.orthant.server.replica.tags.TagStep;
 import io.orthant.server.runtime.SlicedThread;
@@ -71,6 +72,8 @@ public final class RangeState {
     }
 
     private static final RecordCodec COMMAND_CODEC = new RecordCodec(Command.TYPES);
+    private static final RecordCodec FORMAT_3_DECODER = RecordCodec.createDecoder(
+            Command.TYPES.subList(0, Command.TYPES.indexOf(Command.ApplyWrites.class)), TagFormat3.PREDECESSORS);
 
     /** In the metadata of a right half; see {@link RangeStore#getBirthSeconds}. */
     private static final String BIRTH_SECONDS_KEY = "storage/birth-seconds";
@@ -122,12 +125,18 @@ public final class RangeState {
         if (entry.payload().length == 0) {
             return null;
         }
-        Object decoded = COMMAND_CODEC.decode(ByteBuffer.wrap(entry.payload()));
+        Object decoded = decodePayload(entry.payload());
         return switch (decoded) {
             case Command.ApplyWriteV1 write -> write.toCommand();
+            case Command.Format3.ApplyWrite(Write write, long elapsedMillis, int maxProducerCount) ->
+                new Command.ApplyWrite(write, elapsedMillis, maxProducerCount);
             case Command.Format3.Split(long atId) -> new Command.Split(atId, false);
             default -> (Command) decoded;
         };
+    }
+
+    private static Object decodePayload(byte[] payload) {
+        return (payload[0] < UPDATE_ENTRY_TYPE ? FORMAT_3_DECODER : COMMAND_CODEC).decode(ByteBuffer.wrap(payload));
     }
 
     /** Returns whether a command other than {@code ApplyWrites} may edit members or read files. */
@@ -215,8 +224,9 @@ public final class RangeState {
     }
 
     private void recordConversionClock(Entry entry) {
-        Object decoded = COMMAND_CODEC.decode(ByteBuffer.wrap(entry.payload()));
+        Object decoded = decodePayload(entry.payload());
         if (decoded instanceof Command.ApplyWrite
+                || decoded instanceof Command.Format3.ApplyWrite
                 || decoded instanceof Command.ApplyWrites
                 || decoded instanceof Command.AdvanceClock) {
             // Separates the records of the two releases even if the leader has measured no time.

@@ -2,12 +2,12 @@ package io.orthant.server.replica.state;
 
 import io.orthant.bitmap.storage.RangeVersion;
 import io.orthant.bitmap.storage.TagKey;
+import io.orthant.server.replica.tags.TagRecord;
 import io.orthant.server.replica.tags.TagVersions;
 import java.util.Collections;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
-import java.util.stream.Stream;
 
 /**
  * Decides when a range deletes the records in {@link TagVersions} that name dropped tags. One pending expiry is stored in the
@@ -31,18 +31,16 @@ public record TagRecordExpiry(long operationId, long startMillis) {
                 Long.parseLong(metadata.getOrDefault(START_MILLIS, "0")));
     }
 
-    /** Returns the highest operation ID with a record of a prefix, or of a tag that {@code data} does not own; 0 if there is none. */
+    /** Returns the highest operation ID with a record of several tags, or of a tag that {@code data} does not own; 0 if there is none. */
     public static long findLastDropId(TagVersions versions, RangeVersion data) {
         return findLastDropId(versions, data, Long.MAX_VALUE);
     }
 
     /** Considers only the operations up to {@code maxOperationId}. */
     public static long findLastDropId(TagVersions versions, RangeVersion data, long maxOperationId) {
-        return Stream.concat(
-                        versions.idsByPrefix().values().stream(),
-                        versions.idsByTag().entrySet().stream()
-                                .filter(entry -> !data.ownsTag(TagKey.of(entry.getKey())))
-                                .map(Map.Entry::getValue))
+        return versions.records().stream()
+                .filter(entry -> entry.toName() != null || !data.ownsTag(TagKey.of(entry.fromName())))
+                .map(TagRecord::operationId)
                 .filter(operationId -> operationId > versions.forgottenId() && operationId <= maxOperationId)
                 .reduce(0L, Math::max);
     }

@@ -16,7 +16,6 @@ import io.orthant.server.replica.tags.TagOperation;
 import io.orthant.server.replica.tags.TagStep;
 import io.orthant.server.replica.tags.TagVersions;
 import io.orthant.server.replica.tags.TargetSizes;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Predicate;
@@ -250,13 +249,10 @@ public final class TagStager {
         return users;
     }
 
+    /** The other targets get a copy with their first member, and the switch empties those that have none. */
     private void stageEmptyTags(TagSet targets) {
-        List<String> tags = new ArrayList<>(targets.names());
-        for (String prefix : targets.prefixes()) {
-            tags.addAll(store.getVersion().listTags(prefix, null, Integer.MAX_VALUE));
-        }
         UpdateBatch.Builder batch = new UpdateBatch.Builder();
-        tags.forEach(tag -> batch.append(UpdateBatch.Kind.CLEAR, tag));
+        targets.names().forEach(tag -> batch.append(UpdateBatch.Kind.CLEAR, tag));
         store.stageUpdates(batch.build());
     }
 }

@@ -13,12 +13,11 @@ public record TagChange(long operationId, TagSet targets, boolean addsUsers) imp
     /** Every range of a node decodes the same names from its own log entry, and keeps them in {@link TagVersions}. */
     public TagChange {
         targets = new TagSet(
-                targets.names().stream().map(String::intern).toList(),
-                targets.prefixes().stream().map(String::intern).toList());
+                targets.names().stream().map(String::intern).toList(), targets.prefixes(), targets.intervals());
     }
 
     public TagSwitch toSwitch() {
-        return new TagSwitch(targets, getNewUsersTag());
+        return new TagSwitch(targets, getNewUsersTag(), addsUsers);
     }
 
     /** A replace keeps its auxiliary sets of users as staged copies with this prefix, which no valid tag name has. */

@@ -41,7 +41,7 @@ public sealed interface TagOperation {
         }
     }
 
-    /** Empties the named targets and the existing tags of the prefixes, and adds the members that are staged after that. */
+    /** Empties the targets, creates the named ones, and adds the members that are staged after that. */
     record Replace(TagSet targets) implements TagOperation {}
 
     record Drop(TagSet targets) implements TagOperation {}
@@ -92,7 +92,7 @@ public sealed interface TagOperation {
     }
 
     static long estimateEncodedBytes(TagSet tags) {
-        return estimateEncodedBytes(tags.names()) + estimateEncodedBytes(tags.prefixes());
+        return estimateEncodedBytes(tags.streamStrings().toList());
     }
 
     static long estimateEncodedBytes(Collection<String> names) {

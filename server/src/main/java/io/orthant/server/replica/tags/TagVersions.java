@@ -1,11 +1,10 @@
 package io.orthant.server.replica.tags;
 
-import java.util.Collection;
+import io.netty.buffer.ByteBufUtil;
+import io.orthant.bitmap.expression.TagInterval;
 import java.util.List;
-import java.util.Map;
-import java.util.NavigableMap;
-import java.util.TreeMap;
-import java.util.function.ObjLongConsumer;
+import java.util.Objects;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -16,8 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param completedId every operation up to this ID is resolved in all ranges
  * @param forgottenId the highest operation ID whose record this range has deleted (I8); at most {@code completedId}
  * @param resolvedIds the operations above {@code completedId} that this range has switched or discarded
- * @param idsByTag the last switched operation that named each tag; for a dropped tag, this is its tombstone
- * @param idsByPrefix the same for operations on all tags of a prefix
+ * @param records always {@link TagRecords}, which the codec encodes as a list
  * @param userAddingIds the switched operations that may have added known users
  */
 public record TagVersions(
@@ -25,16 +23,19 @@ public record TagVersions(
         long forgottenId,
         List<TagChange> staged,
         List<Long> resolvedIds,
-        NavigableMap<String, Long> idsByTag,
-        NavigableMap<String, Long> idsByPrefix,
+        List<TagRecord> records,
         List<Long> userAddingIds) {
-    public static final TagVersions EMPTY =
-            new TagVersions(0, 0, List.of(), List.of(), new TreeMap<>(), new TreeMap<>(), List.of());
+    public static final TagVersions EMPTY = new TagVersions(0, 0, List.of(), List.of(), TagRecords.EMPTY, List.of());
 
     /** An export fails if a record that is newer than its plan is deleted, so the records cover many operations. */
     public static final int MAX_RECORD_COUNT = 4096;
 
     private static final int RECORD_HEAP_BYTES = 128;
+    private static final long RECORD_ENCODED_BYTES = 4;
+
+    public TagVersions {
+        records = TagRecords.copyOf(records);
+    }
 
     /** Returns whether there is no record of a switched operation. */
     public boolean isEmpty() {
@@ -43,26 +44,14 @@ public record TagVersions(
 
     /** Returns the last switched operation on {@code tag} that has a record, or 0. */
     public long getOperationId(String tag) {
-        long operationId = idsByTag.getOrDefault(tag, 0L);
-        for (int length = 0; length <= tag.length() && !idsByPrefix.isEmpty(); length++) {
-            operationId = Math.max(operationId, idsByPrefix.getOrDefault(tag.substring(0, length), 0L));
-        }
-        return operationId;
+        return getRecordTree().getOperationId(tag);
     }
 
-    /** Visits the name and operation ID of each record that covers a tag of {@code prefix}; a prefix ends with "*". */
-    public void forEachRecord(String prefix, ObjLongConsumer<String> visitor) {
-        for (Map.Entry<String, Long> entry : idsByTag.tailMap(prefix).entrySet()) {
-            if (!entry.getKey().startsWith(prefix)) {
-                break;
-            }
-            visitor.accept(entry.getKey(), entry.getValue());
+    /** Visits each record that covers a tag of {@code prefix}. */
+    public void forEachRecord(String prefix, Consumer<TagRecord> visitor) {
+        if (!records.isEmpty()) {
+            getRecordTree().forEachOverlap(TagInterval.ofPrefix(prefix), visitor);
         }
-        idsByPrefix.forEach((other, operationId) -> {
-            if (other.startsWith(prefix) || prefix.startsWith(other)) {
-                visitor.accept(other + "*", operationId);
-            }
-        });
     }
 
     public @Nullable TagChange findStaged(long operationId) {
@@ -86,8 +75,7 @@ public record TagVersions(
     }
 
     public TagVersions withStaged(TagChange change) {
-        return new TagVersions(
-                completedId, forgottenId, append(staged, change), resolvedIds, idsByTag, idsByPrefix, userAddingIds);
+        return new TagVersions(completedId, forgottenId, append(staged, change), resolvedIds, records, userAddingIds);
     }
 
     public TagVersions withSwitched(TagChange change) {
@@ -97,8 +85,10 @@ public record TagVersions(
                         forgottenId,
                         staged,
                         resolvedIds,
-                        putAll(idsByTag, change.targets().names(), operationId),
-                        putAll(idsByPrefix, change.targets().prefixes(), operationId),
+                        getRecordTree()
+                                .withRecords(change.targets()
+                                        .streamIntervals()
+                                        .map(tags -> TagRecord.of(tags, operationId))),
                         change.addsUsers() ? append(userAddingIds, operationId) : userAddingIds)
                 .withResolved(operationId);
     }
@@ -117,7 +107,7 @@ public record TagVersions(
         List<TagChange> others = staged.stream()
                 .filter(change -> change.operationId() != operationId)
                 .toList();
-        return new TagVersions(completedId, forgottenId, others, newResolvedIds, idsByTag, idsByPrefix, userAddingIds);
+        return new TagVersions(completedId, forgottenId, others, newResolvedIds, records, userAddingIds);
     }
 
     /** Raises {@code completedId}, and deletes the oldest completed records beyond {@link #MAX_RECORD_COUNT}. */
@@ -125,13 +115,16 @@ public record TagVersions(
         if (newCompletedId <= completedId) {
             return this;
         }
-        long newForgottenId = Stream.of(idsByTag.values(), idsByPrefix.values(), userAddingIds)
-                .flatMap(Collection::stream)
-                .filter(operationId -> operationId <= newCompletedId)
-                .sorted()
-                .limit(Math.max(0, countRecords() - MAX_RECORD_COUNT))
-                .reduce(forgottenId, Math::max);
-        return retainRecords(newCompletedId, newForgottenId);
+        TagVersions versions = retainRecords(newCompletedId, forgottenId);
+        while (versions.countRecords() > MAX_RECORD_COUNT) {
+            long oldestId = versions.userAddingIds.stream()
+                    .reduce(versions.getRecordTree().getMinOperationId(), Math::min);
+            if (oldestId > newCompletedId) {
+                break;
+            }
+            versions = versions.withForgottenId(oldestId);
+        }
+        return versions;
     }
 
     /** Deletes the records up to {@code operationId}, which must not exceed {@code completedId}. */
@@ -145,17 +138,17 @@ public record TagVersions(
      */
     public TagVersions withAnonymousRecords(long lastOperationId) {
         TagVersions remaining = withForgottenId(lastOperationId);
-        NavigableMap<String, Long> ids = RecordMaps.copyMap(remaining.idsByTag);
-        Stream.concat(idsByTag.values().stream(), idsByPrefix.values().stream())
+        Stream<TagRecord> anonymous = records.stream()
+                .map(TagRecord::operationId)
                 .filter(operationId -> operationId <= remaining.forgottenId)
-                .forEach(operationId -> ids.put("\u0001" + operationId, operationId));
+                .distinct()
+                .map(operationId -> new TagRecord("\u0001" + operationId, null, operationId));
         return new TagVersions(
                 completedId,
                 remaining.forgottenId,
                 staged,
                 resolvedIds,
-                RecordMaps.internMap(ids),
-                remaining.idsByPrefix,
+                remaining.getRecordTree().withRecords(anonymous),
                 remaining.userAddingIds);
     }
 
@@ -165,70 +158,39 @@ public record TagVersions(
                 newForgottenId,
                 staged,
                 retainAbove(resolvedIds, newCompletedId),
-                retainAbove(idsByTag, newForgottenId),
-                retainAbove(idsByPrefix, newForgottenId),
+                getRecordTree().retainAbove(newForgottenId),
                 retainAbove(userAddingIds, newForgottenId));
     }
 
-    /** Returns an equal value that shares its records with those of the other ranges. */
-    public TagVersions withInternedNames() {
-        return new TagVersions(
-                completedId,
-                forgottenId,
-                staged,
-                resolvedIds,
-                internKeys(idsByTag),
-                internKeys(idsByPrefix),
-                userAddingIds);
-    }
-
     public long estimateEncodedBytes() {
-        return TagOperation.estimateEncodedBytes(idsByTag.keySet())
-                + TagOperation.estimateEncodedBytes(idsByPrefix.keySet())
+        return records.stream()
+                        .mapToLong(entry -> RECORD_ENCODED_BYTES
+                                + ByteBufUtil.utf8Bytes(entry.fromName())
+                                + ByteBufUtil.utf8Bytes(Objects.requireNonNullElse(entry.toName(), "")))
+                        .sum()
                 + staged.stream()
                         .mapToLong(change -> TagOperation.estimateEncodedBytes(change.targets()))
                         .sum();
     }
 
-    /** Returns an upper bound: a record has a map entry, a boxed ID and a name of up to two bytes per character. */
+    /** Returns an upper bound: a record has a node of the tree, and names of up to two bytes per character. */
     public long estimateHeapBytes() {
         return (long) RECORD_HEAP_BYTES * countRecords() + 2 * estimateEncodedBytes();
     }
 
-    private static NavigableMap<String, Long> internKeys(NavigableMap<String, Long> ids) {
-        NavigableMap<String, Long> copy = RecordMaps.copyMap(EMPTY.idsByTag);
-        ids.forEach((key, operationId) -> copy.put(key.intern(), operationId));
-        return RecordMaps.internMap(copy);
+    private TagRecords getRecordTree() {
+        return (TagRecords) records;
     }
 
     private int countRecords() {
-        return idsByTag.size() + idsByPrefix.size() + userAddingIds.size();
+        return records.size() + userAddingIds.size();
     }
 
     private static <T> List<T> append(List<T> list, T element) {
         return Stream.concat(list.stream(), Stream.of(element)).toList();
     }
 
-    private static NavigableMap<String, Long> putAll(
-            NavigableMap<String, Long> ids, List<String> keys, long operationId) {
-        if (keys.isEmpty()) {
-            return ids;
-        }
-        NavigableMap<String, Long> copy = RecordMaps.copyMap(ids);
-        keys.forEach(key -> copy.put(key, operationId));
-        return RecordMaps.internMap(copy);
-    }
-
     private static List<Long> retainAbove(List<Long> ids, long lastDeletedId) {
         return ids.stream().filter(operationId -> operationId > lastDeletedId).toList();
-    }
-
-    private static NavigableMap<String, Long> retainAbove(NavigableMap<String, Long> ids, long lastDeletedId) {
-        if (ids.values().stream().allMatch(operationId -> operationId > lastDeletedId)) {
-            return ids;
-        }
-        NavigableMap<String, Long> copy = RecordMaps.copyMap(ids);
-        copy.values().removeIf(operationId -> operationId <= lastDeletedId);
-        return RecordMaps.internMap(copy);
     }
 }

@@ -11,11 +11,13 @@ import java.util.stream.Stream;
 public record TargetSizes(long[] currentCounts, long[] stagedCounts) {
     private static final RecordCodec CODEC = new RecordCodec(List.of(TargetSizes.class));
 
-    /** Returns one element for each name and one for each prefix. */
+    /** Returns one element for each name, prefix and interval. */
     public static List<TagSet> listTargets(TagSet targets) {
-        return Stream.concat(
+        return Stream.of(
                         targets.names().stream().map(TagSet::ofName),
-                        targets.prefixes().stream().map(TagSet::ofPrefix))
+                        targets.prefixes().stream().map(TagSet::ofPrefix),
+                        targets.intervals().stream().map(TagSet::ofInterval))
+                .flatMap(sets -> sets)
                 .toList();
     }
 

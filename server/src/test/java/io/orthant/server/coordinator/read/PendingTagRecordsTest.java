@@ -187,7 +187,7 @@ class PendingTagRecordsTest {
     }
 
     private int countRecords() {
-        return node.replicas().findReplica(0).getView().tagVersions().idsByTag().size();
+        return node.replicas().findReplica(0).getView().tagVersions().records().size();
     }
 
     private CompletableFuture<Integer> startDrop(int dropIndex, int nameCount) {

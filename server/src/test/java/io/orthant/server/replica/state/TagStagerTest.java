@@ -3,11 +3,13 @@ package io.orthant.server.replica.state;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.orthant.bitmap.IdInterval;
+import io.orthant.bitmap.expression.TagInterval;
 import io.orthant.bitmap.expression.TagSet;
 import io.orthant.bitmap.ids.IdSet;
 import io.orthant.bitmap.ids.UpdateBatch;
 import io.orthant.bitmap.memory.NativeHeap;
 import io.orthant.bitmap.storage.RangeStore;
+import io.orthant.bitmap.storage.TagKey;
 import io.orthant.server.replica.store.CompactionPolicy;
 import io.orthant.server.replica.tags.TagOperation;
 import io.orthant.server.replica.tags.TagStep;
@@ -119,6 +121,45 @@ class TagStagerTest {
 
         applyOperation(1, SAVE);
         assertThat(store.getVersion().hasTag("saved")).isFalse();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void replaceEmptiesTheTagsThatItsInputLacksAndOnlyAPrefixRenewsTheirTime(boolean isPrefix) {
+        List<String> tags = List.of("p", "p:a", "p:b", "p:c", "p;");
+        tags.forEach(tag -> stager.applyUpdates(createAdd(tag, 1, 2)));
+        store.setClockMillis(100_000);
+        TagSet targets = isPrefix ? TagSet.ofPrefix("p:") : TagSet.ofInterval(new TagInterval("p:", "p;"));
+
+        stager.stageOperation(new TagStep.Stage(1, new TagOperation.Replace(targets)));
+        stager.applyUpdates(createAdd("p:c", 9));
+        stager.stageMembers(
+                new TagStep.StageMembers(1, createAdd("p:a", 3, 4, 5).getBytes()));
+        stager.resolveOperation(new TagStep.Resolve(1, true, 0));
+
+        assertThat(store.getVersion().listTags("", null, 9)).isEqualTo(tags);
+        assertThat(tags).map(tag -> store.countPairs(TagSet.ofName(tag))).containsExactly(2L, 3L, 0L, 1L, 2L);
+        assertThat(tags)
+                .map(tag -> store.getVersion().getIdleSeconds(TagKey.of(tag), 100_000))
+                .containsExactly(100L, 0L, isPrefix ? 0L : 100L, 0L, 100L);
+        assertThat(store.getVersion().readRows(TagKey.KNOWN_USERS).countRows()).isEqualTo(6);
+    }
+
+    /** Replicas differ in the empty tags that their range does not own, so a replace must not make it own them. */
+    @Test
+    void replaceOfAPrefixDropsTheTagsThatTheRangeDoesNotOwn() {
+        stager.applyUpdates(createAdd("p:a", 1));
+        store.disownTags();
+
+        applyOperation(1, new TagOperation.Replace(TagSet.ofPrefix("p:")));
+
+        assertThat(store.getVersion().hasTag("p:a")).isFalse();
+    }
+
+    private static UpdateBatch createAdd(String tag, long... userIds) {
+        return new UpdateBatch.Builder()
+                .append(UpdateBatch.Kind.ADD, tag, IdSet.of(userIds))
+                .build();
     }
 
     private void applyOperation(long operationId, TagOperation operation) {

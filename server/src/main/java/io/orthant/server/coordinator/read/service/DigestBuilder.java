@@ -5,6 +5,7 @@ import io.orthant.server.coordinator.read.protocol.Computation;
 import io.orthant.server.coordinator.read.protocol.Job;
 import io.orthant.server.coordinator.read.protocol.Operand;
 import io.orthant.server.coordinator.read.protocol.OperationDigest;
+import io.orthant.server.replica.tags.TagRecord;
 import io.orthant.server.replica.tags.TagVersions;
 import java.util.List;
 import java.util.Map;
@@ -34,14 +35,14 @@ final class DigestBuilder {
         DigestBuilder builder = new DigestBuilder(compiled.job(), versions);
         for (Operand operand : compiled.operands()) {
             if (operand.term() instanceof Expression.TagMatcher matcher) {
-                versions.forEachRecord(matcher.prefix(), builder::addOperation);
+                versions.forEachRecord(matcher.prefix(), builder::addRecord);
             } else {
                 builder.addOperation(operand.getName(), versions.getOperationId(operand.getName()));
             }
         }
         String listedPrefix = compiled.job().findListedPrefix();
         if (listedPrefix != null) {
-            versions.forEachRecord(listedPrefix, builder::addOperation);
+            versions.forEachRecord(listedPrefix, builder::addRecord);
         }
         if (compiled.readsKnownUsers()) {
             versions.userAddingIds().forEach(operationId -> builder.addOperation("", operationId));
@@ -52,6 +53,10 @@ final class DigestBuilder {
                         : versions.completedId(),
                 builder.omittedId,
                 List.copyOf(builder.entriesById.values()));
+    }
+
+    private void addRecord(TagRecord entry) {
+        addOperation(job.needsTagNames() ? entry.getTags().toString() : "", entry.operationId());
     }
 
     private void addOperation(String tag, long operationId) {

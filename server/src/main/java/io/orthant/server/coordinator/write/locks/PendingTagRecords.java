@@ -1,20 +1,18 @@
 package io.orthant.server.coordinator.write.locks;
 
-import io.orthant.bitmap.expression.TagSet;
 import io.orthant.server.replica.range.LocalReplica.WriteCallback;
 import io.orthant.server.replica.range.LocalReplicas;
 import io.orthant.server.replica.range.Outcome;
 import io.orthant.server.replica.range.ReadView;
 import io.orthant.server.replica.tags.TagOperation;
 import io.orthant.server.replica.tags.TagOperationRegistry;
+import io.orthant.server.replica.tags.TagRecord;
 import io.orthant.server.replica.tags.TagVersions;
 import io.orthant.server.trace.Trace;
 import java.lang.ref.WeakReference;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.function.BiConsumer;
 import java.util.stream.LongStream;
-import java.util.stream.Stream;
 
 /**
  * On the leader of the first range, bounds the records that every range keeps in {@link TagVersions} until the oldest open
@@ -31,7 +29,7 @@ public final class PendingTagRecords {
     /** A boxed ID and its list element. */
     private static final int OPERATION_BYTES = 32;
 
-    /** A map entry and a boxed ID. The name counts too, since each range's image has a copy. */
+    /** A record and its node. The name counts too, since each range's image has a copy. */
     private static final int RECORD_BYTES = 64;
 
     private static final int MAX_SMALL_OPERATION_BYTES = 1024;
@@ -105,10 +103,10 @@ public final class PendingTagRecords {
         versions.resolvedIds().stream()
                 .filter(operationId -> operationId > oldestId)
                 .forEach(operationId -> bytesById.put(operationId, (long) OPERATION_BYTES));
-        BiConsumer<String, Long> addRecord = (name, operationId) ->
-                bytesById.computeIfPresent(operationId, (_, byteCount) -> byteCount + estimateRecordBytes(name));
-        versions.idsByTag().forEach(addRecord);
-        versions.idsByPrefix().forEach(addRecord);
+        for (TagRecord entry : versions.records()) {
+            bytesById.computeIfPresent(
+                    entry.operationId(), (_, byteCount) -> byteCount + RECORD_BYTES + entry.getLength());
+        }
         registry.openOperations()
                 .tailMap(oldestId, false)
                 .forEach((operationId, open) ->
@@ -117,15 +115,12 @@ public final class PendingTagRecords {
     }
 
     static long estimateBytes(TagOperation operation) {
-        TagSet targets = operation.targets();
         return OPERATION_BYTES
-                + Stream.concat(targets.names().stream(), targets.prefixes().stream())
-                        .mapToLong(PendingTagRecords::estimateRecordBytes)
+                + operation
+                        .targets()
+                        .streamStrings()
+                        .mapToLong(name -> RECORD_BYTES + (long) name.length())
                         .sum();
-    }
-
-    private static long estimateRecordBytes(String name) {
-        return RECORD_BYTES + (long) name.length();
     }
 
     private static boolean isLarge(long operationBytes) {
