@@ -41,6 +41,9 @@ final class Blocks {
     /** The bytes to add to an allocation so that it contains an extent that starts at a cache line. */
     static final int ALIGNMENT_BYTES = CACHE_LINE_BYTES - 16;
 
+    /** A search in a list first tries this many values on each side of {@link #estimateIndex}, which lie in two cache lines. */
+    static final int SEARCH_RADIUS = 16;
+
     private static final int ADDRESS_BITS = 48;
     private static final int ENCODING_BITS = 4;
     private static final int ENCODING_MASK = (1 << ENCODING_BITS) - 1;
@@ -223,6 +226,15 @@ final class Blocks {
             return ~base;
         }
         int value = (char) row;
+        if (length > 2 * SEARCH_RADIUS) {
+            int low = Math.clamp(
+                    estimateIndex(base, base + length, row) - SEARCH_RADIUS, base, base + length - 2 * SEARCH_RADIUS);
+            if (Memory.getChar(values + (long) low * Character.BYTES) <= value
+                    && value <= Memory.getChar(values + (low + 2L * SEARCH_RADIUS - 1) * Character.BYTES)) {
+                base = low;
+                length = 2 * SEARCH_RADIUS;
+            }
+        }
         // Scattered rows would mispredict a branch per step.
         for (; length > 1; length -= length >>> 1) {
             int half = length >>> 1;

@@ -10,7 +10,7 @@ final class EditPrefetcher {
     private static final int GROUP_SIZE = 32;
 
     private final long[] slots = new long[GROUP_SIZE];
-    private final long[] addresses = new long[2 * GROUP_SIZE];
+    private final long[] addresses = new long[3 * GROUP_SIZE];
     private final ValueBlock valueBlock = new ValueBlock();
     private boolean hasValueBlocks;
 
@@ -100,9 +100,11 @@ final class EditPrefetcher {
         }
         int start = Blocks.getInt(handle, tile);
         int end = Blocks.getListEnd(handle, tile);
-        addresses[addressCount] = Blocks.getElementAddress(handle, Blocks.estimateIndex(start, end, row));
-        addresses[addressCount + 1] = Blocks.getElementAddress(handle, end);
-        return addressCount + 2;
+        int index = Blocks.estimateIndex(start, end, row);
+        addresses[addressCount] = Blocks.getElementAddress(handle, Math.max(start, index - Blocks.SEARCH_RADIUS));
+        addresses[addressCount + 1] = Blocks.getElementAddress(handle, Math.min(end, index + Blocks.SEARCH_RADIUS));
+        addresses[addressCount + 2] = Blocks.getElementAddress(handle, end);
+        return addressCount + 3;
     }
 
     private void loadAddresses(int addressCount) {
