@@ -70,14 +70,16 @@ final class PageWriter {
     void applyEdits(SortedEdits sorted, int fromIndex, int toIndex) {
         edits.reserveEdits(toIndex - fromIndex);
         int[] tagIds = sorted.tagIds();
-        for (int index = fromIndex, prefetchedIndex = fromIndex; index < toIndex; ) {
+        for (int index = fromIndex, prefetchedIndex = fromIndex, tagEndIndex = fromIndex; index < toIndex; ) {
             if (index >= prefetchedIndex) {
                 prefetchedIndex = prefetcher.loadEdits(directory, sorted, index, toIndex);
             }
-            int endIndex = index + 1;
-            while (endIndex < toIndex && tagIds[endIndex] == tagIds[index]) {
-                endIndex++;
+            while (tagEndIndex < toIndex && tagIds[tagEndIndex] == tagIds[index]) {
+                tagEndIndex++;
             }
+            // So many edits of one tag come from a load, whose rows ascend.
+            int endIndex =
+                    tagEndIndex - index > MAX_COLD_EDIT_COUNT ? tagEndIndex : Math.min(tagEndIndex, prefetchedIndex);
             applyTagEdits(sorted, index, endIndex);
             index = endIndex;
         }
