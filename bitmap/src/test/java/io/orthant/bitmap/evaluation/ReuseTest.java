@@ -147,6 +147,12 @@ class ReuseTest {
         int updatedCount = 0;
         for (int round = 0; round < 30; round++) {
             long earlierCount = count(expression).getResult()[0];
+            if (round % 10 == 9) {
+                // The set never has this position, so its log cannot tell the changes since.
+                LongStream.range(0, 100)
+                        .forEach(_ -> Stores.apply(store, Kind.REMOVE, "d3", random.nextLong(userCount)));
+                earlierCount = Stores.count(store.getVersion(), expression);
+            }
             EditPosition since = store.getVersion().getEditPosition();
             for (int index = 0; index < 300; index++) {
                 Kind kind = index % 10 == 0 ? Kind.REMOVE : Kind.ADD;
@@ -240,6 +246,8 @@ class ReuseTest {
             case 12 -> Stores.finishCheckpoint(store, store.beginCheckpoint(true), 0);
             case 13 -> {
                 Stores.finishCheckpoint(store, store.beginCheckpoint(false), 0);
+                // The first call only forgets which tags were read.
+                store.evictTags(Long.MAX_VALUE);
                 store.evictTags(Long.MAX_VALUE);
                 applySmallUpdates(store, interval);
             }
