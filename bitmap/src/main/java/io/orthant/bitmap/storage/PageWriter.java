@@ -172,20 +172,6 @@ final class PageWriter {
         }
     }
 
-    /** Adds a saved tag, without recording a change. It takes over the reference to {@code handle}, which must not be inline. */
-    void restoreTag(int restoredId, long handle, int addSeconds) {
-        createTag(restoredId);
-        setBlock(handle);
-        Slots.setAddSeconds(slot, addSeconds);
-    }
-
-    /** Like the other, for a tag with {@code rows}. */
-    void restoreTag(int restoredId, RowSet rows, int addSeconds) {
-        createTag(restoredId);
-        setRows(rows);
-        Slots.setAddSeconds(slot, addSeconds);
-    }
-
     private void applyTagEdits(SortedEdits sorted, int fromIndex, int toIndex) {
         byte[] kinds = sorted.kinds();
         boolean hasAdd = false;

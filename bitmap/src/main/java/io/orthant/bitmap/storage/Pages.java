@@ -21,7 +21,7 @@ final class Pages {
     /** A page that grows gets this fraction of spare capacity, plus its size up to {@link #MAX_DOUBLED_BYTES}. */
     private static final int SPARE_DIVISOR = 32;
 
-    /** With less, a load moved a page for almost every tag, and its threads waited for the allocator's lock. */
+    /** With less, an import would move a page for almost every tag. */
     private static final int MAX_DOUBLED_BYTES = 320;
 
     private static final int MIN_SPARE_BYTES = 32;
@@ -51,7 +51,7 @@ final class Pages {
         int byteCount = 0;
         for (long rest = mask; rest != 0; rest &= rest - 1) {
             long slot = locateSlot(sourceEntry, Long.numberOfTrailingZeros(rest));
-            byteCount += Slots.BYTES + computeInlineBytes(Slots.getInlineCount(Slots.getHandle(slot)));
+            byteCount += computeTagBytes(Slots.getInlineCount(Slots.getHandle(slot)));
         }
         long page = heap.allocate(byteCount);
         NativeHeap.setLength(page, byteCount);
@@ -91,12 +91,30 @@ final class Pages {
         });
     }
 
+    /** Returns the bytes of a page that a tag with {@code inlineCount} inline rows takes. */
+    static int computeTagBytes(int inlineCount) {
+        return Slots.BYTES + computeInlineBytes(inlineCount);
+    }
+
+    /** Lets an unshared page grow by {@code byteCount} without moving. A page without tags must get one next. */
+    static void reserveBytes(NativeHeap heap, long entry, int byteCount) {
+        long page = getPage(entry);
+        int length = page == 0 ? 0 : NativeHeap.getLength(page);
+        if (page == 0 || length + byteCount > heap.getCapacity(page)) {
+            long target = heap.allocate((long) length + byteCount);
+            NativeHeap.setLength(target, length);
+            if (page != 0) {
+                Native.copy(target, page, length);
+                heap.release(page);
+            }
+            setEntry(entry, getMask(entry), target);
+        }
+    }
+
     /** Adds an empty tag to an unshared page, and returns its slot. The caller must add the reference to its name. */
     static long insertSlot(NativeHeap heap, long entry, int tagId) {
-        if (getMask(entry) == 0) {
-            long page = heap.allocate(Slots.BYTES + MIN_SPARE_BYTES);
-            NativeHeap.setLength(page, 0);
-            setEntry(entry, 0, page);
+        if (getPage(entry) == 0) {
+            reserveBytes(heap, entry, Slots.BYTES + MIN_SPARE_BYTES);
         }
         int offset = (int) (locateSlot(entry, tagId) - getPage(entry));
         shiftTail(heap, entry, offset, Slots.BYTES);
@@ -150,7 +168,7 @@ final class Pages {
         int length = oldLength + distance;
         int spareBytes = length / SPARE_DIVISOR + Math.clamp(length, MIN_SPARE_BYTES, MAX_DOUBLED_BYTES);
         long capacity = heap.getCapacity(page);
-        boolean isMoved = length > capacity || capacity - length > 2L * spareBytes;
+        boolean isMoved = length > capacity || (distance < 0 && capacity - length > 2L * spareBytes);
         long target = isMoved ? heap.allocate(length + spareBytes) : page;
         Native.copy(target + offset + distance, page + offset, oldLength - offset);
         NativeHeap.setLength(target, length);
