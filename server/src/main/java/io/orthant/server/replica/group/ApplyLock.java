@@ -35,7 +35,7 @@ final class ApplyLock {
 
     private record Waiter(long leaderTerm, CompletableFuture<@Nullable ViewLease> lease) {}
 
-    /** Half a second of runs at the highest rate of entries. */
+    /** Over half a second of runs, at 100 update requests a second. */
     private static final int MAX_POSITION_COUNT = 64;
 
     /** Those of the last publications, newest first. */

@@ -67,10 +67,6 @@ public record ReadView(
                 clockMillis);
     }
 
-    public ReadView withCommitted(Collection<Long> committedIds) {
-        return withCommitted(committedIds, TagSet.ofPrefix(""));
-    }
-
     public ReadView withoutData() {
         return withData(null);
     }

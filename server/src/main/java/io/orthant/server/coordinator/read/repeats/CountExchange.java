@@ -23,8 +23,8 @@ import java.util.concurrent.TimeUnit;
  * earlier ones. Nothing is acknowledged or sent again.
  */
 final class CountExchange {
-    /** Counts wait one or two periods, so that the receivers have applied their index. */
-    private static final long PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+    /** Counts wait one or two periods, so that the receivers have applied their index, and messages are few. */
+    private static final long PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(150);
 
     private record QueuedCounts(RangeDescriptor descriptor, Message.RangeCounts counts) {}
 

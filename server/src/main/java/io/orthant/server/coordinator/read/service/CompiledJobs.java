@@ -3,6 +3,7 @@ package io.orthant.server.coordinator.read.service;
 import io.orthant.bitmap.IdInterval;
 import io.orthant.bitmap.evaluation.Evaluator;
 import io.orthant.bitmap.evaluation.Plan;
+import io.orthant.bitmap.expression.TagSet;
 import io.orthant.bitmap.storage.RangeVersion;
 import io.orthant.bitmap.storage.TagKey;
 import io.orthant.bitmap.storage.UnreadableTagException;
@@ -95,7 +96,7 @@ final class CompiledJobs {
     ReadView createPinnedView(ReadView leasedView) {
         CompiledJob compiled = jobs.getFirst();
         try (ViewLease staged =
-                ViewLease.of(leasedView.withCommitted(compiled.job().committedIds()))) {
+                ViewLease.of(leasedView.withCommitted(compiled.job().committedIds(), compiled.getReadTags()))) {
             return staged.getView().withData(staged.getView().data().retainTags(compiled.getReadTags()));
         } catch (UnreadableTagException e) {
             return null;
@@ -242,8 +243,21 @@ final class CompiledJobs {
         Map<List<Long>, ReadView> stagedViews = new HashMap<>();
         task.addCleanup(
                 () -> stagedViews.values().forEach(staged -> staged.data().release()));
-        jobs.forEach(compiled -> stagedViews.computeIfAbsent(compiled.job().committedIds(), view::withCommitted));
+        for (CompiledJob compiled : jobs) {
+            stagedViews.computeIfAbsent(
+                    compiled.job().committedIds(),
+                    committedIds -> view.withCommitted(committedIds, uniteReadTags(committedIds)));
+        }
         return stagedViews;
+    }
+
+    private TagSet uniteReadTags(List<Long> committedIds) {
+        return committedIds.isEmpty()
+                ? TagSet.EMPTY
+                : TagSet.unite(jobs.stream()
+                        .filter(compiled -> compiled.job().committedIds().equals(committedIds))
+                        .map(CompiledJob::getReadTags)
+                        .toList());
     }
 
     private static ReadView getJobView(CompiledJob compiled, ReadView view, Map<List<Long>, ReadView> stagedViews) {
