@@ -99,6 +99,10 @@ final class RangeTask extends EvaluationTask {
         if (earlierSliceNanos > LONG_TASK_NANOS) {
             SlicedThread.chargeTime(sliceNanos);
         }
+        if (!hasEnded && lease != null && (firstWork.getCostClass() == CostClass.BULK || findAwaitedMemory() != null)) {
+            // The next slice may be far off, and other counts would wait behind the updates that wait for this one.
+            lease.releaseLock();
+        }
         return hasEnded;
     }
 
