@@ -1,8 +1,10 @@
 package io.orthant.bitmap.evaluation;
 
+import io.orthant.bitmap.Decimals;
 import io.orthant.bitmap.IdInterval;
 import io.orthant.bitmap.expression.ExpressionParser;
 import io.orthant.bitmap.ids.IdSet;
+import io.orthant.bitmap.ids.IdValues;
 import io.orthant.bitmap.ids.UpdateBatch;
 import io.orthant.bitmap.kernel.Bitsets;
 import io.orthant.bitmap.memory.MemoryAccount;
@@ -55,6 +57,9 @@ final class WarmUp {
             "AT_LEAST(2, #)",
             "! AND ! AND ANY(s1*, ?, ?)");
 
+    /** Those of the tags {@code v0}, {@code v1} and so on: a bitset of each common width, and a list. */
+    private static final long[] VALUE_LIMITS = {100, 10_000, 1_000_000, 100};
+
     private static final Pattern PLACEHOLDER = Pattern.compile("[?!#]");
 
     private final SplittableRandom random = new SplittableRandom(1);
@@ -78,6 +83,8 @@ final class WarmUp {
         List<Plan> rarePlans = Stream.of(
                         "(t1 AND SAMPLE(0, 10, salt)) OR (t30 AND NOT SAMPLE(0, 10, salt))",
                         "t2 AND ANY(s*)",
+                        "v0 > 50 OR v1 > 50 OR v2 > 50 OR v3 > 50 OR (t40 AND v0 < 50)",
+                        "SUM(v0, v1, v3, t30) > 500",
                         "AT_LEAST(5, s*, t4*)")
                 .map(this::compileTemplate)
                 .toList();
@@ -133,6 +140,14 @@ final class WarmUp {
         for (int index = 0; index < SPARSE_TAG_COUNT; index++) {
             long[] ids = random.longs(1L << random.nextInt(10), 0, userCount).toArray();
             batch.append(UpdateBatch.Kind.ADD, "s" + index, IdSet.of(ids));
+        }
+        for (int index = 0; index < VALUE_LIMITS.length; index++) {
+            long[] ids = random.longs(index < VALUE_LIMITS.length - 1 ? userCount / 16 : 1000, 0, userCount)
+                    .toArray();
+            long[] values = random.longs(ids.length, 0, VALUE_LIMITS[index])
+                    .map(value -> value * Decimals.ONE)
+                    .toArray();
+            batch.appendValues(UpdateBatch.Kind.PUT, "v" + index, IdValues.ofIntegers(ids, values, false));
         }
         store.apply(batch.build());
     }

@@ -3,6 +3,7 @@ package io.orthant.bitmap.kernel;
 import static io.orthant.bitmap.kernel.Memory.ADDRESS_MASK;
 import static io.orthant.bitmap.kernel.Memory.ADDRESS_SPACE;
 import static io.orthant.bitmap.kernel.Memory.ORDER;
+import static java.lang.foreign.ValueLayout.JAVA_LONG_UNALIGNED;
 
 import jdk.incubator.vector.ByteVector;
 import jdk.incubator.vector.LongVector;
@@ -20,7 +21,11 @@ public final class ValueArrays {
     /** The readable bytes after any block of the native heap. */
     public static final int HEAP_OVERRUN_BYTES = 256;
 
+    /** The 32-bit words per group in a table of their first indexes. */
+    public static final int GROUP_STRIDE = 3;
+
     static final int GROUP_BYTES = 128;
+    static final int GROUP_WORDS = GROUP_BYTES / Long.BYTES;
 
     /** A mask must fit a long. */
     static final VectorShape SHAPE =
@@ -47,12 +52,21 @@ public final class ValueArrays {
         }
     }
 
+    /** In a loop, this masks the base once instead of each address. */
+    static long getWord(long words, int index) {
+        return ADDRESS_SPACE.get(JAVA_LONG_UNALIGNED, (words & ADDRESS_MASK) + (long) index * Long.BYTES);
+    }
+
+    static void putWord(long words, int index, long word) {
+        ADDRESS_SPACE.set(JAVA_LONG_UNALIGNED, (words & ADDRESS_MASK) + (long) index * Long.BYTES, word);
+    }
+
     /** Counts the members of a group below its bit {@code index}. It reads all words, since the end of a loop would be mispredicted. */
     public static int countBitsBefore(long group, int index) {
-        int wordOffset = index / Long.SIZE * Long.BYTES;
-        int count = Long.bitCount(Memory.getLong(group + wordOffset) & ~(-1L << index));
-        for (int offset = 0; offset < GROUP_BYTES - Long.BYTES; offset += Long.BYTES) {
-            count += Long.bitCount(Memory.getLong(group + offset)) & (offset - wordOffset) >> 31;
+        int wordIndex = index >>> 6;
+        int count = Long.bitCount(getWord(group, wordIndex) & ~(-1L << index));
+        for (int other = 0; other < GROUP_WORDS - 1; other++) {
+            count += Long.bitCount(getWord(group, other)) & (other - wordIndex) >> 31;
         }
         return count;
     }
@@ -60,12 +74,11 @@ public final class ValueArrays {
     /** Keeps those rows of the group {@code target} that are members, and whose value has a set bit in {@code bits} from {@code firstBit} on. */
     public static void spreadBits(long target, long members, long bits, int firstBit) {
         int position = firstBit;
-        for (int offset = 0; offset < GROUP_BYTES; offset += Long.BYTES) {
-            long word = Memory.getLong(members + offset);
-            long address = bits + (long) (position >>> 6) * Long.BYTES;
-            long valueBits =
-                    Memory.getLong(address) >>> position | Memory.getLong(address + Long.BYTES) << 1 << ~position;
-            Memory.putLong(target + offset, Memory.getLong(target + offset) & Long.expand(valueBits, word));
+        for (int index = 0; index < GROUP_WORDS; index++) {
+            long word = getWord(members, index);
+            long valueBits = getWord(bits, position >>> 6) >>> position
+                    | getWord(bits + Long.BYTES, position >>> 6) << 1 << ~position;
+            putWord(target, index, getWord(target, index) & Long.expand(valueBits, word));
             position += Long.bitCount(word);
         }
     }
@@ -73,18 +86,18 @@ public final class ValueArrays {
     /** The inverse of {@link #spreadBits}: sets the bits of the values of the members in {@code source}. Later bits must be clear. */
     public static void gatherBits(long source, long members, long bits, int firstBit) {
         int position = firstBit;
-        long pendingBits = Memory.getLong(bits + (long) (position >>> 6) * Long.BYTES);
-        for (int offset = 0; offset < GROUP_BYTES; offset += Long.BYTES) {
-            long word = Memory.getLong(members + offset);
-            long valueBits = Long.compress(Memory.getLong(source + offset), word);
+        long pendingBits = getWord(bits, position >>> 6);
+        for (int index = 0; index < GROUP_WORDS; index++) {
+            long word = getWord(members, index);
+            long valueBits = Long.compress(getWord(source, index), word);
             pendingBits |= valueBits << position;
-            Memory.putLong(bits + (long) (position >>> 6) * Long.BYTES, pendingBits);
+            putWord(bits, position >>> 6, pendingBits);
             int nextPosition = position + Long.bitCount(word);
             long keptBits = (long) ((nextPosition >>> 6) - (position >>> 6)) - 1;
             pendingBits = (pendingBits & keptBits) | valueBits >>> 1 >>> ~position;
             position = nextPosition;
         }
-        Memory.putLong(bits + (long) (position >>> 6) * Long.BYTES, pendingBits);
+        putWord(bits, position >>> 6, pendingBits);
     }
 
     /** Keeps the bits of the bitset {@code target} that {@code source} has too. */

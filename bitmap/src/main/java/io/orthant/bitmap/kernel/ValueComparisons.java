@@ -33,7 +33,7 @@ public final class ValueComparisons {
 
     private static void compareBytes(long values, int wordCount, byte lowest, byte span, long inversion, long bits) {
         for (int index = 0; index < wordCount; index++) {
-            long address = (values + (long) index * Long.SIZE) & ADDRESS_MASK;
+            long address = (values & ADDRESS_MASK) + (long) index * Long.SIZE;
             long word = 0;
             for (int lane = 0; lane < Long.SIZE; lane += BYTES.length()) {
                 word |= ByteVector.fromMemorySegment(BYTES, ADDRESS_SPACE, address + lane, ORDER)
@@ -42,13 +42,13 @@ public final class ValueComparisons {
                                 .toLong()
                         << lane;
             }
-            Memory.putLong(bits + (long) index * Long.BYTES, word ^ inversion);
+            ValueArrays.putWord(bits, index, word ^ inversion);
         }
     }
 
     private static void compareShorts(long values, int wordCount, short lowest, short span, long inversion, long bits) {
         for (int index = 0; index < wordCount; index++) {
-            long address = (values + (long) index * Long.SIZE * Short.BYTES) & ADDRESS_MASK;
+            long address = (values & ADDRESS_MASK) + (long) index * Long.SIZE * Short.BYTES;
             long word = 0;
             for (int lane = 0; lane < Long.SIZE; lane += SHORTS.length()) {
                 word |= ShortVector.fromMemorySegment(SHORTS, ADDRESS_SPACE, address + (long) lane * Short.BYTES, ORDER)
@@ -57,13 +57,13 @@ public final class ValueComparisons {
                                 .toLong()
                         << lane;
             }
-            Memory.putLong(bits + (long) index * Long.BYTES, word ^ inversion);
+            ValueArrays.putWord(bits, index, word ^ inversion);
         }
     }
 
     private static void compareInts(long values, int wordCount, int lowest, int span, long inversion, long bits) {
         for (int index = 0; index < wordCount; index++) {
-            long address = (values + (long) index * Long.SIZE * Integer.BYTES) & ADDRESS_MASK;
+            long address = (values & ADDRESS_MASK) + (long) index * Long.SIZE * Integer.BYTES;
             long word = 0;
             for (int lane = 0; lane < Long.SIZE; lane += INTS.length()) {
                 word |= IntVector.fromMemorySegment(INTS, ADDRESS_SPACE, address + (long) lane * Integer.BYTES, ORDER)
@@ -72,13 +72,13 @@ public final class ValueComparisons {
                                 .toLong()
                         << lane;
             }
-            Memory.putLong(bits + (long) index * Long.BYTES, word ^ inversion);
+            ValueArrays.putWord(bits, index, word ^ inversion);
         }
     }
 
     private static void compareLongs(long values, int wordCount, long lowest, long span, long inversion, long bits) {
         for (int index = 0; index < wordCount; index++) {
-            long address = (values + (long) index * Long.SIZE * Long.BYTES) & ADDRESS_MASK;
+            long address = (values & ADDRESS_MASK) + (long) index * Long.SIZE * Long.BYTES;
             long word = 0;
             for (int lane = 0; lane < Long.SIZE; lane += LONGS.length()) {
                 word |= LongVector.fromMemorySegment(LONGS, ADDRESS_SPACE, address + (long) lane * Long.BYTES, ORDER)
@@ -87,7 +87,7 @@ public final class ValueComparisons {
                                 .toLong()
                         << lane;
             }
-            Memory.putLong(bits + (long) index * Long.BYTES, word ^ inversion);
+            ValueArrays.putWord(bits, index, word ^ inversion);
         }
     }
 }

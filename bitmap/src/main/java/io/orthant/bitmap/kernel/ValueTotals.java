@@ -18,10 +18,10 @@ import jdk.incubator.vector.VectorOperators;
 
 /** Accumulates the count, sum, minimum and maximum of selected values in {@link ValueArrays}. Neighboring lanes are added in a lane of twice their width. */
 public final class ValueTotals {
-    /** The bytes that one 16-bit lane may add up. */
-    private static final int MAX_BYTES_PER_LANE = 256;
+    /** A 16-bit lane may add up 256 bytes. */
+    private static final int SUMMED_BYTES = 256 * SHORTS.length();
 
-    private static final int BYTE_STEP_WORDS = MAX_BYTES_PER_LANE * SHORTS.length() / Long.SIZE;
+    final short[] laneSums = new short[SHORTS.length()];
 
     private long count;
     private long lowSum;
@@ -36,19 +36,15 @@ public final class ValueTotals {
 
     /** Adds those of up to 65,536 values whose bit is set. The bits after {@code valueCount} in the last word must be clear. */
     public void addValues(long values, int width, int valueCount, long bits) {
-        int wordCount = Math.ceilDiv(valueCount, Long.SIZE);
         switch (width) {
             case Byte.BYTES -> {
-                for (int index = 0; index < wordCount; index += BYTE_STEP_WORDS) {
-                    addBytes(
-                            values + (long) index * Long.SIZE,
-                            Math.min(BYTE_STEP_WORDS, wordCount - index),
-                            bits + (long) index * Long.BYTES);
+                for (int index = 0; index < valueCount; index += SUMMED_BYTES) {
+                    addBytes(values + index, Math.min(SUMMED_BYTES, valueCount - index), bits + index / Byte.SIZE);
                 }
             }
-            case Short.BYTES -> addShorts(values, wordCount, bits);
-            case Integer.BYTES -> addInts(values, wordCount, bits);
-            default -> addLongs(values, wordCount, bits);
+            case Short.BYTES -> addShorts(values, valueCount, bits);
+            case Integer.BYTES -> addInts(values, valueCount, bits);
+            default -> addLongs(values, valueCount, bits);
         }
     }
 
@@ -68,110 +64,113 @@ public final class ValueTotals {
         return maximum;
     }
 
-    private void addBytes(long values, int wordCount, long bits) {
+    void addLaneSums() {
+        for (short sum : laneSums) {
+            lowSum += sum;
+        }
+    }
+
+    private void addBytes(long values, int valueCount, long bits) {
         ByteVector minima = ByteVector.broadcast(BYTES, Byte.MAX_VALUE);
         ByteVector maxima = ByteVector.broadcast(BYTES, Byte.MIN_VALUE);
+        ByteVector zeros = ByteVector.zero(BYTES);
         ShortVector sums = ShortVector.zero(SHORTS);
-        long selectedCount = 0;
-        for (int index = 0; index < wordCount; index++) {
-            long address = (values + (long) index * Long.SIZE) & ADDRESS_MASK;
-            long word = Memory.getLong(bits + (long) index * Long.BYTES);
-            selectedCount += Long.bitCount(word);
-            for (int lane = 0; lane < Long.SIZE; lane += BYTES.length()) {
-                VectorMask<Byte> mask = VectorMask.fromLong(BYTES, word >>> lane);
-                ByteVector vector = ByteVector.fromMemorySegment(BYTES, ADDRESS_SPACE, address + lane, ORDER);
-                minima = minima.lanewise(VectorOperators.MIN, vector, mask);
-                maxima = maxima.lanewise(VectorOperators.MAX, vector, mask);
-                ShortVector pairs = ByteVector.zero(BYTES).blend(vector, mask).reinterpretAsShorts();
-                sums = sums.add(pairs.lanewise(VectorOperators.LSHL, Byte.SIZE)
-                                .lanewise(VectorOperators.ASHR, Byte.SIZE))
-                        .add(pairs.lanewise(VectorOperators.ASHR, Byte.SIZE));
-            }
+        for (int index = 0; index < valueCount; index += BYTES.length()) {
+            VectorMask<Byte> mask = VectorMask.fromLong(BYTES, ValueArrays.getWord(bits, index >>> 6) >>> index);
+            ByteVector vector =
+                    ByteVector.fromMemorySegment(BYTES, ADDRESS_SPACE, (values & ADDRESS_MASK) + index, ORDER);
+            minima = minima.lanewise(VectorOperators.MIN, vector, mask);
+            maxima = maxima.lanewise(VectorOperators.MAX, vector, mask);
+            ShortVector pairs = zeros.blend(vector, mask).reinterpretAsShorts();
+            sums = sums.add(pairs.lanewise(VectorOperators.LSHL, Byte.SIZE)
+                    .lanewise(VectorOperators.ASHR, Byte.SIZE)
+                    .add(pairs.lanewise(VectorOperators.ASHR, Byte.SIZE)));
         }
-        IntVector sumPairs = sums.reinterpretAsInts();
-        lowSum += sumPairs.lanewise(VectorOperators.LSHL, Short.SIZE)
-                .lanewise(VectorOperators.ASHR, Short.SIZE)
-                .add(sumPairs.lanewise(VectorOperators.ASHR, Short.SIZE))
-                .reduceLanes(VectorOperators.ADD);
-        addExtremes(selectedCount, minima.reduceLanes(VectorOperators.MIN), maxima.reduceLanes(VectorOperators.MAX));
+        sums.intoArray(laneSums, 0);
+        addLaneSums();
+        addExtremes(
+                countBits(bits, valueCount),
+                minima.reduceLanes(VectorOperators.MIN),
+                maxima.reduceLanes(VectorOperators.MAX));
     }
 
-    private void addShorts(long values, int wordCount, long bits) {
+    private void addShorts(long values, int valueCount, long bits) {
         ShortVector minima = ShortVector.broadcast(SHORTS, Short.MAX_VALUE);
         ShortVector maxima = ShortVector.broadcast(SHORTS, Short.MIN_VALUE);
+        ShortVector zeros = ShortVector.zero(SHORTS);
         IntVector sums = IntVector.zero(INTS);
-        long selectedCount = 0;
-        for (int index = 0; index < wordCount; index++) {
-            long address = (values + (long) index * Long.SIZE * Short.BYTES) & ADDRESS_MASK;
-            long word = Memory.getLong(bits + (long) index * Long.BYTES);
-            selectedCount += Long.bitCount(word);
-            for (int lane = 0; lane < Long.SIZE; lane += SHORTS.length()) {
-                VectorMask<Short> mask = VectorMask.fromLong(SHORTS, word >>> lane);
-                ShortVector vector = ShortVector.fromMemorySegment(
-                        SHORTS, ADDRESS_SPACE, address + (long) lane * Short.BYTES, ORDER);
-                minima = minima.lanewise(VectorOperators.MIN, vector, mask);
-                maxima = maxima.lanewise(VectorOperators.MAX, vector, mask);
-                IntVector pairs = ShortVector.zero(SHORTS).blend(vector, mask).reinterpretAsInts();
-                sums = sums.add(pairs.lanewise(VectorOperators.LSHL, Short.SIZE)
-                                .lanewise(VectorOperators.ASHR, Short.SIZE))
-                        .add(pairs.lanewise(VectorOperators.ASHR, Short.SIZE));
-            }
+        for (int index = 0; index < valueCount; index += SHORTS.length()) {
+            VectorMask<Short> mask = VectorMask.fromLong(SHORTS, ValueArrays.getWord(bits, index >>> 6) >>> index);
+            ShortVector vector = ShortVector.fromMemorySegment(
+                    SHORTS, ADDRESS_SPACE, (values & ADDRESS_MASK) + (long) index * Short.BYTES, ORDER);
+            minima = minima.lanewise(VectorOperators.MIN, vector, mask);
+            maxima = maxima.lanewise(VectorOperators.MAX, vector, mask);
+            IntVector pairs = zeros.blend(vector, mask).reinterpretAsInts();
+            sums = sums.add(pairs.lanewise(VectorOperators.LSHL, Short.SIZE)
+                    .lanewise(VectorOperators.ASHR, Short.SIZE)
+                    .add(pairs.lanewise(VectorOperators.ASHR, Short.SIZE)));
         }
         lowSum += sums.reduceLanes(VectorOperators.ADD);
-        addExtremes(selectedCount, minima.reduceLanes(VectorOperators.MIN), maxima.reduceLanes(VectorOperators.MAX));
+        addExtremes(
+                countBits(bits, valueCount),
+                minima.reduceLanes(VectorOperators.MIN),
+                maxima.reduceLanes(VectorOperators.MAX));
     }
 
-    private void addInts(long values, int wordCount, long bits) {
+    private void addInts(long values, int valueCount, long bits) {
         IntVector minima = IntVector.broadcast(INTS, Integer.MAX_VALUE);
         IntVector maxima = IntVector.broadcast(INTS, Integer.MIN_VALUE);
+        IntVector zeros = IntVector.zero(INTS);
         LongVector sums = LongVector.zero(LONGS);
-        long selectedCount = 0;
-        for (int index = 0; index < wordCount; index++) {
-            long address = (values + (long) index * Long.SIZE * Integer.BYTES) & ADDRESS_MASK;
-            long word = Memory.getLong(bits + (long) index * Long.BYTES);
-            selectedCount += Long.bitCount(word);
-            for (int lane = 0; lane < Long.SIZE; lane += INTS.length()) {
-                VectorMask<Integer> mask = VectorMask.fromLong(INTS, word >>> lane);
-                IntVector vector =
-                        IntVector.fromMemorySegment(INTS, ADDRESS_SPACE, address + (long) lane * Integer.BYTES, ORDER);
-                minima = minima.lanewise(VectorOperators.MIN, vector, mask);
-                maxima = maxima.lanewise(VectorOperators.MAX, vector, mask);
-                LongVector pairs = IntVector.zero(INTS).blend(vector, mask).reinterpretAsLongs();
-                sums = sums.add(pairs.lanewise(VectorOperators.LSHL, Integer.SIZE)
-                                .lanewise(VectorOperators.ASHR, Integer.SIZE))
-                        .add(pairs.lanewise(VectorOperators.ASHR, Integer.SIZE));
-            }
+        for (int index = 0; index < valueCount; index += INTS.length()) {
+            VectorMask<Integer> mask = VectorMask.fromLong(INTS, ValueArrays.getWord(bits, index >>> 6) >>> index);
+            IntVector vector = IntVector.fromMemorySegment(
+                    INTS, ADDRESS_SPACE, (values & ADDRESS_MASK) + (long) index * Integer.BYTES, ORDER);
+            minima = minima.lanewise(VectorOperators.MIN, vector, mask);
+            maxima = maxima.lanewise(VectorOperators.MAX, vector, mask);
+            LongVector pairs = zeros.blend(vector, mask).reinterpretAsLongs();
+            sums = sums.add(pairs.lanewise(VectorOperators.LSHL, Integer.SIZE)
+                    .lanewise(VectorOperators.ASHR, Integer.SIZE)
+                    .add(pairs.lanewise(VectorOperators.ASHR, Integer.SIZE)));
         }
         lowSum += sums.reduceLanes(VectorOperators.ADD);
-        addExtremes(selectedCount, minima.reduceLanes(VectorOperators.MIN), maxima.reduceLanes(VectorOperators.MAX));
+        addExtremes(
+                countBits(bits, valueCount),
+                minima.reduceLanes(VectorOperators.MIN),
+                maxima.reduceLanes(VectorOperators.MAX));
     }
 
-    private void addLongs(long values, int wordCount, long bits) {
+    private void addLongs(long values, int valueCount, long bits) {
         LongVector minima = LongVector.broadcast(LONGS, Long.MAX_VALUE);
         LongVector maxima = LongVector.broadcast(LONGS, Long.MIN_VALUE);
         LongVector lowSums = LongVector.zero(LONGS);
         LongVector highSums = lowSums;
-        long selectedCount = 0;
-        for (int index = 0; index < wordCount; index++) {
-            long address = (values + (long) index * Long.SIZE * Long.BYTES) & ADDRESS_MASK;
-            long word = Memory.getLong(bits + (long) index * Long.BYTES);
-            selectedCount += Long.bitCount(word);
-            for (int lane = 0; lane < Long.SIZE; lane += LONGS.length()) {
-                VectorMask<Long> mask = VectorMask.fromLong(LONGS, word >>> lane);
-                LongVector vector =
-                        LongVector.fromMemorySegment(LONGS, ADDRESS_SPACE, address + (long) lane * Long.BYTES, ORDER);
-                minima = minima.lanewise(VectorOperators.MIN, vector, mask);
-                maxima = maxima.lanewise(VectorOperators.MAX, vector, mask);
-                lowSums = lowSums.add(vector.and(0xFFFF_FFFFL), mask);
-                highSums = highSums.add(vector.lanewise(VectorOperators.ASHR, Integer.SIZE), mask);
-            }
+        for (int index = 0; index < valueCount; index += LONGS.length()) {
+            VectorMask<Long> mask = VectorMask.fromLong(LONGS, ValueArrays.getWord(bits, index >>> 6) >>> index);
+            LongVector vector = LongVector.fromMemorySegment(
+                    LONGS, ADDRESS_SPACE, (values & ADDRESS_MASK) + (long) index * Long.BYTES, ORDER);
+            minima = minima.lanewise(VectorOperators.MIN, vector, mask);
+            maxima = maxima.lanewise(VectorOperators.MAX, vector, mask);
+            lowSums = lowSums.add(vector.and(0xFFFF_FFFFL), mask);
+            highSums = highSums.add(vector.lanewise(VectorOperators.ASHR, Integer.SIZE), mask);
         }
         lowSum += lowSums.reduceLanes(VectorOperators.ADD);
         highSum += highSums.reduceLanes(VectorOperators.ADD);
-        addExtremes(selectedCount, minima.reduceLanes(VectorOperators.MIN), maxima.reduceLanes(VectorOperators.MAX));
+        addExtremes(
+                countBits(bits, valueCount),
+                minima.reduceLanes(VectorOperators.MIN),
+                maxima.reduceLanes(VectorOperators.MAX));
     }
 
-    private void addExtremes(long selectedCount, long lowest, long highest) {
+    private static long countBits(long bits, int bitCount) {
+        long count = 0;
+        for (int index = 0; index < Math.ceilDiv(bitCount, Long.SIZE); index++) {
+            count += Long.bitCount(ValueArrays.getWord(bits, index));
+        }
+        return count;
+    }
+
+    void addExtremes(long selectedCount, long lowest, long highest) {
         if (selectedCount > 0) {
             count += selectedCount;
             minimum = Math.min(minimum, lowest);

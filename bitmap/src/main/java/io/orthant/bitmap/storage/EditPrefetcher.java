@@ -1,17 +1,21 @@
 package io.orthant.bitmap.storage;
 
 import io.orthant.bitmap.kernel.Memory;
+import io.orthant.bitmap.kernel.Prefetcher;
 import io.orthant.bitmap.memory.NativeHeap;
 import io.orthant.bitmap.names.TagDictionary;
 import io.orthant.bitmap.values.ValueBlock;
+import org.jspecify.annotations.Nullable;
 
 /** Loads the memory that a group of edits will touch. That is a chain of cache misses for each edit, and those of one stage overlap. */
 final class EditPrefetcher {
     private static final int GROUP_SIZE = 32;
+    private static final int VALUE_LINE_COUNT = 128;
 
     private final long[] slots = new long[GROUP_SIZE];
     private final long[] addresses = new long[3 * GROUP_SIZE];
     private final ValueBlock valueBlock = new ValueBlock();
+    private @Nullable Prefetcher valuePrefetcher;
     private boolean hasValueBlocks;
 
     @SuppressWarnings("unused") // Keeps the JIT from removing the loads.
@@ -54,14 +58,29 @@ final class EditPrefetcher {
     }
 
     private void loadValues(int[] rows, int fromIndex, int count) {
-        int addressCount = 0;
+        Prefetcher prefetcher = valuePrefetcher == null ? new Prefetcher(VALUE_LINE_COUNT) : valuePrefetcher;
+        valuePrefetcher = prefetcher;
         for (int index = 0; index < count; index++) {
-            if (slots[index] != 0 && ValueTags.isValueBlock(Memory.getLong(slots[index]))) {
-                valueBlock.open(Blocks.getBlock(Memory.getLong(slots[index])));
-                addresses[addressCount++] = valueBlock.locateRowValue(rows[fromIndex + index]);
+            if (openValues(slots[index])) {
+                valueBlock.requestGroup(rows[fromIndex + index], prefetcher);
             }
         }
-        loadAddresses(addressCount);
+        prefetcher.loadExtents();
+        for (int index = 0; index < count; index++) {
+            if (openValues(slots[index])) {
+                valueBlock.requestSlots(rows[fromIndex + index], prefetcher);
+            }
+        }
+        prefetcher.loadExtents();
+    }
+
+    /** Returns whether {@code slot}, which may be 0, has values. */
+    private boolean openValues(long slot) {
+        if (slot == 0 || !ValueTags.isValueBlock(Memory.getLong(slot))) {
+            return false;
+        }
+        valueBlock.open(Blocks.getBlock(Memory.getLong(slot)));
+        return true;
     }
 
     /** Requests the inline rows, or the block's header and what locates {@code row} in it. */
@@ -87,13 +106,7 @@ final class EditPrefetcher {
 
     /** Requests where a list would have {@code row} if its values were evenly spread, and the end of that tile. */
     private int requestValues(long handle, int row, int addressCount) {
-        if (ValueTags.isValueBlock(handle)) {
-            hasValueBlocks = true;
-            valueBlock.open(Blocks.getBlock(handle));
-            addresses[addressCount] = valueBlock.locateStart(row);
-            addresses[addressCount + 1] = valueBlock.locateMember(row);
-            return addressCount + 2;
-        }
+        hasValueBlocks |= ValueTags.isValueBlock(handle);
         int tile = row >>> Blocks.TILE_BITS;
         if (!Blocks.isList(handle) || tile >= Blocks.getTileCount(handle)) {
             return addressCount;

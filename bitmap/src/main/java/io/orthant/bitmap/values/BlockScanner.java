@@ -3,6 +3,7 @@ package io.orthant.bitmap.values;
 import static io.orthant.bitmap.values.ValueBlock.BITSET_GROUP_BYTES;
 
 import io.orthant.bitmap.kernel.Bitsets;
+import io.orthant.bitmap.kernel.ByteValueScans;
 import io.orthant.bitmap.kernel.Memory;
 import io.orthant.bitmap.kernel.ValueArrays;
 import io.orthant.bitmap.kernel.ValueTotals;
@@ -49,6 +50,15 @@ public final class BlockScanner implements TileValues {
     public void filterRows(long bitset, ValuePredicate predicate) {
         if (tile >= block.getTileCount()) {
             Bitsets.fill(bitset, 0);
+        } else if (isScannedInOnePass() && !predicate.isEmpty()) {
+            ByteValueScans.filterRows(
+                    bitset,
+                    block.locateBits(tile * GROUPS_PER_TILE),
+                    locateStarts(),
+                    block.locateValue(0),
+                    predicate.lowest().byteValue(),
+                    predicate.highest().byteValue(),
+                    predicate.isNegated() ? -1L : 0);
         } else if (block.getLayout() == Layout.BITSET) {
             filterBitset(bitset, predicate);
         } else {
@@ -61,12 +71,23 @@ public final class BlockScanner implements TileValues {
         ValueTotals totals = new ValueTotals();
         if (tile >= block.getTileCount()) {
             return Totals.EMPTY;
+        } else if (isScannedInOnePass()) {
+            ByteValueScans.addTotals(
+                    bitset, block.locateBits(tile * GROUPS_PER_TILE), locateStarts(), block.locateValue(0), totals);
         } else if (block.getLayout() == Layout.BITSET) {
             addBitsetTotals(bitset, totals);
         } else {
             addListTotals(bitset, totals);
         }
         return Scans.convertTotals(totals, getScale());
+    }
+
+    private boolean isScannedInOnePass() {
+        return ByteValueScans.IS_SUPPORTED && block.getLayout() == Layout.BITSET && block.getWidth() == Byte.BYTES;
+    }
+
+    private long locateStarts() {
+        return block.locateGroup(tile * GROUPS_PER_TILE);
     }
 
     private void filterBitset(long bitset, ValuePredicate predicate) {

@@ -4,6 +4,7 @@ import io.orthant.bitmap.Decimals;
 import io.orthant.bitmap.IdInterval;
 import io.orthant.bitmap.kernel.Bitsets;
 import io.orthant.bitmap.kernel.Memory;
+import io.orthant.bitmap.kernel.Prefetcher;
 import io.orthant.bitmap.kernel.ValueArrays;
 import io.orthant.bitmap.memory.Native;
 import io.orthant.bitmap.memory.NativeHeap;
@@ -15,7 +16,7 @@ import java.util.function.LongConsumer;
  * <p>The rows are cut into <em>groups</em> of equal length. A group's members have consecutive <em>slots</em> in row order, from its
  * start to its end. A gap follows, up to its limit. Groups may lie in any order, and the slots after the last are the <em>free
  * end</em>. The block consists of a header, the 32-bit starts, ends and limits, one signed value per slot, and the members in the
- * form of the {@link Layout}.
+ * form of the {@link Layout}. A bitset has the three numbers of a group side by side, which saves an insertion two cache misses.
  */
 public final class ValueBlock {
     /** Each layout is an encoding of tags without values too, so set operations read the members unchanged. */
@@ -64,6 +65,11 @@ public final class ValueBlock {
 
     static final int BITSET_GROUP_BYTES = (1 << Layout.BITSET.groupShift) / Byte.SIZE;
 
+    /** A search first tries this many slots on each side of where evenly spread rows would have its row. */
+    private static final int SEARCH_RADIUS = 32;
+
+    private static final int MAX_REQUESTED_SLOT_COUNT = 512;
+
     private static final Layout[] LAYOUTS = Layout.values();
 
     // The header starts with one byte each for the layout, the width and the scale.
@@ -79,7 +85,13 @@ public final class ValueBlock {
     private Layout layout = Layout.ROWS;
     private int width;
     private int scale;
+
+    /** The bytes from a group's start to its end, and from there to its limit. */
     private long tableBytes;
+
+    /** The 32-bit words from one group's start to the next group's. */
+    private int groupStride;
+
     private long values;
     private long members;
 
@@ -101,8 +113,10 @@ public final class ValueBlock {
         layout = LAYOUTS[Memory.getByte(block)];
         width = Memory.getByte(block + 1);
         scale = Memory.getByte(block + 2);
-        tableBytes = (long) layout.countGroups(getTileCapacity()) * Integer.BYTES;
-        values = block + HEADER_BYTES + 3 * tableBytes;
+        long columnBytes = (long) layout.countGroups(getTileCapacity()) * Integer.BYTES;
+        tableBytes = layout == Layout.BITSET ? Integer.BYTES : columnBytes;
+        groupStride = layout == Layout.BITSET ? ValueArrays.GROUP_STRIDE : 1;
+        values = block + HEADER_BYTES + 3 * columnBytes;
         members = values + (long) getSlotCapacity() * width;
         if (layout == Layout.BITSET) {
             members = (members + Bitsets.ALIGNMENT - 1) & -Bitsets.ALIGNMENT;
@@ -183,26 +197,28 @@ public final class ValueBlock {
         return slot < 0 ? Decimals.NO_VALUE : getUnits(slot) * Decimals.getUnit(scale);
     }
 
-    /** Returns the address of what {@link #findValue} reads first, for a prefetch. */
-    public long locateStart(int row) {
-        return getStartsAddress() + (coversRow(row) ? (long) (row >>> layout.groupShift) * Integer.BYTES : 0);
+    /** Requests what locates the slot of {@code row}. */
+    public void requestGroup(int row, Prefetcher prefetcher) {
+        if (coversRow(row)) {
+            int group = row >>> layout.groupShift;
+            prefetcher.addExtent(locateGroup(group), Integer.BYTES);
+            if (layout == Layout.BITSET) {
+                prefetcher.addExtent(locateBits(group), BITSET_GROUP_BYTES);
+            } else {
+                prefetcher.addExtent(locateGroup(group) + tableBytes, Integer.BYTES);
+            }
+        }
     }
 
-    /** Returns the address of the bit of {@code row}, or of about its slot in a list, for a prefetch. */
-    public long locateMember(int row) {
-        if (!coversRow(row)) {
-            return address;
+    /** Requests the slots that an insertion of {@code row} would move. The memory of {@link #requestGroup} should be loaded. */
+    public void requestSlots(int row, Prefetcher prefetcher) {
+        if (coversRow(row)) {
+            int group = row >>> layout.groupShift;
+            int slot = Math.max(getStart(group), estimateSlot(row) - SEARCH_RADIUS / 2);
+            long count = Math.min(getEnd(group) + 1 - slot, MAX_REQUESTED_SLOT_COUNT);
+            prefetcher.addExtent(locateValue(slot), count * width);
+            prefetcher.addExtent(locateKey(slot), count * layout.keyBytes);
         }
-        return layout == Layout.BITSET ? members + row / Byte.SIZE : locateKey(estimateSlot(row));
-    }
-
-    /** Returns about the address of the value of {@code row}, for a prefetch that follows the other two. */
-    public long locateRowValue(int row) {
-        if (!coversRow(row)) {
-            return address;
-        }
-        int slot = layout == Layout.BITSET ? findSlot(row) : estimateSlot(row);
-        return locateValue(Math.max(slot, ~slot));
     }
 
     /** Visits the members in the tiles {@code [fromTile, toTile)}. */
@@ -243,6 +259,12 @@ public final class ValueBlock {
             return ~slot;
         }
         int key = layout == Layout.ROWS ? row : (char) row;
+        int low = Math.max(slot, estimateSlot(row) - SEARCH_RADIUS);
+        int high = Math.min(slot + length, low + 2 * SEARCH_RADIUS);
+        if ((low == slot || getKey(low) <= key) && (high == slot + length || getKey(high - 1) >= key)) {
+            slot = low;
+            length = high - low;
+        }
         // Scattered rows would mispredict a branch per step.
         for (; length > 1; length -= length >>> 1) {
             int half = length >>> 1;
@@ -308,30 +330,34 @@ public final class ValueBlock {
         return values + (long) slot * width;
     }
 
+    long locateGroup(int group) {
+        return getStartsAddress() + (long) group * groupStride * Integer.BYTES;
+    }
+
     long locateBits(int group) {
         return members + (long) group * BITSET_GROUP_BYTES;
     }
 
     int getStart(int group) {
-        return Memory.getInt(getStartsAddress(), group);
+        return Memory.getInt(getStartsAddress(), group * groupStride);
     }
 
     int getEnd(int group) {
-        return Memory.getInt(getEndsAddress(), group);
+        return Memory.getInt(getEndsAddress(), group * groupStride);
     }
 
     int getLimit(int group) {
-        return Memory.getInt(getEndsAddress() + tableBytes, group);
+        return Memory.getInt(getEndsAddress() + tableBytes, group * groupStride);
     }
 
     void setEnd(int group, int end) {
-        Memory.putInt(getEndsAddress(), group, end);
+        Memory.putInt(getEndsAddress(), group * groupStride, end);
     }
 
     void setGroup(int group, int start, int end, int limit) {
-        Memory.putInt(getStartsAddress(), group, start);
+        Memory.putInt(getStartsAddress(), group * groupStride, start);
         setEnd(group, end);
-        Memory.putInt(getEndsAddress() + tableBytes, group, limit);
+        Memory.putInt(getEndsAddress() + tableBytes, group * groupStride, limit);
     }
 
     int getWidth() {
@@ -375,12 +401,16 @@ public final class ValueBlock {
         Native.putInt(address + USED_SLOT_COUNT, slotCount);
     }
 
-    /** Returns the slot that {@code row} would have in a list whose rows were evenly spread. */
+    /** Returns the slot that {@code row} would have if the rows of its group were evenly spread. */
     private int estimateSlot(int row) {
         int group = row >>> layout.groupShift;
-        long rowCount = layout == Layout.LIST ? Bitsets.BITS : Math.max(row + 1L, (long) getTileCount() * Bitsets.BITS);
-        long offset = row - ((long) group << layout.groupShift);
-        return getStart(group) + (int) ((getEnd(group) - getStart(group)) * offset / rowCount);
+        int start = getStart(group);
+        long product = (long) (getEnd(group) - start) * (row - (group << layout.groupShift));
+        return start
+                + (int)
+                        (layout == Layout.ROWS
+                                ? product / Math.max(row + 1L, (long) getTileCount() * Bitsets.BITS)
+                                : product >>> layout.groupShift);
     }
 
     private long locateKey(int slot) {
