@@ -275,6 +275,18 @@ paths:
         - { name: format, in: query, required: true, schema: { type: string, enum: [csv, parts, ids, roaring32, roaring64, bundle] } }
         - { name: tag, in: query, schema: { $ref: "#/components/schemas/Tag" } }
         - { name: mode, in: query, schema: { type: string, enum: [add, replace], default: add } }
+        - name: prefix
+          in: query
+          description: With `mode=replace`, the input names its tags, and becomes the whole content of the tags with this prefix.
+          schema: { type: string, minLength: 1 }
+        - name: from_tag
+          in: query
+          description: Limits `prefix` to the tags from this name on, by code point.
+          schema: { type: string }
+        - name: to_tag
+          in: query
+          description: Limits `prefix` to the tags before this name.
+          schema: { type: string }
         - name: id_column
           in: query
           description: The column of a table that holds the user IDs.
@@ -285,7 +297,7 @@ paths:
           schema: { type: string }
         - name: allow_shrink
           in: query
-          description: Lets `mode=replace` leave the tag, or a tag column, with less than half of its pairs.
+          description: Lets `mode=replace` leave the tag, a tag column or the prefix with less than half of its pairs.
           schema: { type: boolean, default: false }
         - name: allow_mixed_ids
           in: query

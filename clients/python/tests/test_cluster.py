@@ -343,6 +343,16 @@ def test_replace_needs_allow_shrink_to_keep_less_than_half(client: Client, tmp_p
     client.drop_tag("shrinking")
 
 
+def test_replace_prefix_makes_a_file_its_whole_content(client: Client, tmp_path: Path) -> None:
+    first, second = sorted(B)[:2]
+    client.add_users("nightly:old", [first])
+    (tmp_path / "pairs.csv").write_text(f"user_id,tag\n{first},nightly:new\n{second},nightly:new\n")
+    assert client.import_file(tmp_path / "pairs.csv", replace_prefix="nightly:") == 2
+    assert [client.count("nightly:old"), client.count("nightly:new")] == [0, 2]
+    client.drop_tag("nightly:old")
+    client.drop_tag("nightly:new")
+
+
 def test_creates_and_revokes_a_token(cluster: Cluster, client: Client) -> None:
     limited_token = client.create_token("ana", "write", tag_prefix="ana/")
     with (

@@ -324,6 +324,7 @@ class Client:
         tag: str | None = None,
         format: Literal["csv", "ids", "roaring32", "roaring64"] | None = None,
         replace: bool = False,
+        replace_prefix: str | None = None,
         allow_empty: bool = False,
         allow_mixed_ids: bool = False,
         allow_shrink: bool = False,
@@ -339,6 +340,9 @@ class Client:
         ``replace`` refuses to leave a tag or a tag column with less than half of its members unless ``allow_shrink``
         is set. ``allow_empty`` implies that, and also accepts a file without users.
 
+        ``replace_prefix`` makes a table of pairs the whole content of the tags with that prefix, which all switch
+        together. It implies ``replace``, whose limit then applies to the whole prefix.
+
         Each value in ``tag_columns`` becomes the tag ``column:value`` of the user in ``id_column``. A few
         string IDs that lack the shape of all others are refused unless ``allow_mixed_ids`` is set.
         """
@@ -351,6 +355,9 @@ class Client:
         }
         if tag is not None:
             parameters["tag"] = tag = _convert_name("tag", tag)
+        if replace_prefix is not None:
+            parameters["prefix"] = _convert_name("replace_prefix", replace_prefix)
+            replace = True
         if replace:
             parameters["mode"] = "replace"
         if allow_empty:

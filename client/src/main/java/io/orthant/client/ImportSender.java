@@ -5,6 +5,7 @@ import io.orthant.client.ImportProducers.Permit;
 import io.orthant.client.ProducerIdPool.Lease;
 import io.orthant.client.api.ImportParameters;
 import io.orthant.client.api.ImportResponse;
+import io.orthant.client.api.ReplacedPrefix;
 import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -112,6 +113,7 @@ final class ImportSender {
 
     private String createTarget(ImportParameters parameters, Permit permit) {
         Lease producer = permit.producer();
+        ReplacedPrefix replaced = parameters.replacedPrefix();
         return Bodies.encodeTarget(
                 "/v1/import",
                 "format",
@@ -120,6 +122,12 @@ final class ImportSender {
                 parameters.tag(),
                 "mode",
                 parameters.replace() ? "replace" : null,
+                "prefix",
+                replaced == null ? null : replaced.prefix(),
+                "from_tag",
+                replaced == null ? null : replaced.fromTag(),
+                "to_tag",
+                replaced == null ? null : replaced.toTag(),
                 "allow_empty",
                 parameters.allowEmpty() ? "true" : null,
                 "allow_shrink",

@@ -519,6 +519,10 @@ public final class OrthantClient implements AutoCloseable {
         return get("/v1/identity", Identity.class);
     }
 
+    public String getClusterId() {
+        return get("/v1/cluster", ClusterResponse.class).clusterId();
+    }
+
     public IdType getIdType() {
         return get("/v1/cluster", ClusterResponse.class).idType();
     }

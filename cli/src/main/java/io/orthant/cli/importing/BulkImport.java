@@ -1,5 +1,7 @@
 package io.orthant.cli.importing;
 
+import io.orthant.bitmap.ids.UpdateBatch;
+import io.orthant.cli.importing.prefix.PrefixReplace;
 import io.orthant.cli.importing.source.ImportSettings;
 import io.orthant.cli.importing.source.PartsInputStream;
 import io.orthant.cli.importing.source.ReaderBudget;
@@ -91,6 +93,9 @@ public final class BulkImport {
 
     private volatile long totalBytes;
 
+    /** Whether each request replaces a part of a prefix. */
+    private volatile boolean sendsParts;
+
     /** Whether {@link InputCheck} has read all sources. */
     private volatile boolean isChecked;
 
@@ -107,12 +112,7 @@ public final class BulkImport {
      */
     public void importPaths(List<Path> paths, boolean isInOrder) throws IOException, InterruptedException {
         try (SourceList list = new SourceList(settings, warnings)) {
-            list.addPaths(paths);
-            totalBytes = list.getSources().stream().mapToLong(Source::byteCount).sum();
-            sources = list.getSources();
-            if (sources.isEmpty()) {
-                throw new IllegalArgumentException("found no files to import");
-            }
+            findSources(list, paths);
             List<List<Source>> sets = isInOrder ? list.getSourcesByArgument() : List.of(sources);
             boolean isOneReplace = isOneReplace();
             if (needsCheck(isOneReplace)) {
@@ -130,6 +130,52 @@ public final class BulkImport {
             for (List<Source> set : sets) {
                 uploadSet(set);
             }
+        }
+    }
+
+    /** Like {@link #importPaths}, but the input becomes the whole content of a prefix. */
+    public void replacePrefix(List<Path> paths, PrefixReplace replace) throws IOException, InterruptedException {
+        InputCheck.Observer observer = new InputCheck.Observer() {
+            @Override
+            public void beforeSource(BufferedInputStream content) throws IOException {
+                if (!settings.allowsEmpty()) {
+                    PartsInputStream.checkNotBlank(content);
+                }
+            }
+
+            @Override
+            public void onRead(long byteCount) {
+                readBytes.addAndGet(byteCount);
+            }
+
+            @Override
+            public void onBatch(Source source, UpdateBatch batch) {
+                replace.addBatch(source.location(), batch);
+            }
+
+            @Override
+            public void afterSource(List<String> columns) {
+                ignoredColumns.addAll(columns);
+            }
+        };
+        try (SourceList list = new SourceList(settings, warnings)) {
+            findSources(list, paths);
+            new InputCheck(settings, client.getIdType(), 0, observer).checkSets(List.of(splitSources(sources)));
+        }
+        sendsParts = true;
+        replace.replaceParts((description, parameters, opener) -> sendWithRetries(description, true, () -> {
+            try (InputStream body = opener.openBody()) {
+                return uploadBody(parameters, body);
+            }
+        }));
+    }
+
+    private void findSources(SourceList list, List<Path> paths) throws IOException {
+        list.addPaths(paths);
+        totalBytes = list.getSources().stream().mapToLong(Source::byteCount).sum();
+        sources = list.getSources();
+        if (sources.isEmpty()) {
+            throw new IllegalArgumentException("found no files to import");
         }
     }
 
@@ -233,6 +279,9 @@ public final class BulkImport {
     }
 
     private String describeNoEffect() {
+        if (sendsParts) {
+            return "these tags are unchanged";
+        }
         return hasSeveralRequests() ? "nothing was imported from this input" : NO_EFFECT;
     }
 
@@ -260,12 +309,12 @@ public final class BulkImport {
             ImportResponse response = client.importData(parameters, Source.countBytes(body, sentBytes::addAndGet));
             return recordResponse(response);
         } catch (IOException e) {
-            boolean mayBeImported = !settings.replaces() && sentBytes.get() > Importer.VALIDATED_BODY_BYTES;
+            boolean mayBeImported = !parameters.replace() && sentBytes.get() > Importer.VALIDATED_BODY_BYTES;
             throw new IOException(Source.describeReadError(e) + "; " + (mayBeImported ? PARTIAL_EFFECT : NO_EFFECT), e);
         } catch (OrthantException e) {
             String detail = settings.translateError(e.getDetail());
             if (e.getCode() == ErrorCode.TRANSPORT) {
-                detail += "; " + (settings.replaces() ? "the replace may have taken effect" : PARTIAL_EFFECT);
+                detail += "; " + (parameters.replace() ? "the replace may have taken effect" : PARTIAL_EFFECT);
             }
             throw new OrthantException(e.getCode(), detail, e.getFailedRanges(), e);
         }

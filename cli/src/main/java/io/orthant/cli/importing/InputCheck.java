@@ -40,6 +40,20 @@ final class InputCheck {
     /** A reader of a table holds four blocks and their batches. */
     private static final long READER_BYTES = 64 << 20;
 
+    /** Follows the first pass. Several threads call it at once. */
+    interface Observer {
+        default void beforeSource(BufferedInputStream content) throws IOException {}
+
+        default void onRead(long byteCount) {}
+
+        default void onBatch(Source source, UpdateBatch batch) {}
+
+        default void afterSource(List<String> ignoredColumns) {}
+    }
+
+    private static final Observer NO_OBSERVER = new Observer() {};
+
+    private final Observer firstPassObserver;
     private final ImportSettings settings;
     private final LocalReader reader;
     private final long maxRemovalBytes;
@@ -47,6 +61,11 @@ final class InputCheck {
     private final Map<Source, String> derivedTags = new ConcurrentHashMap<>();
 
     InputCheck(ImportSettings settings, IdType idType, long maxRemovalBytes) {
+        this(settings, idType, maxRemovalBytes, NO_OBSERVER);
+    }
+
+    InputCheck(ImportSettings settings, IdType idType, long maxRemovalBytes, Observer firstPassObserver) {
+        this.firstPassObserver = firstPassObserver;
         this.settings = settings;
         this.maxRemovalBytes = maxRemovalBytes;
         reader = new LocalReader(IdScheme.of(idType), ForkJoinPool.commonPool());
@@ -55,7 +74,7 @@ final class InputCheck {
     /**
      * Call it once.
      *
-     * @param sets of repeatable sources; one set loads after another
+     * @param sets of sources, which must be repeatable if they have removals; one set loads after another
      * @throws IllegalArgumentException if the sources must not load
      */
     void checkSets(List<List<Source>> sets) throws InterruptedException {
@@ -80,6 +99,7 @@ final class InputCheck {
         visitSources(
                 set,
                 source -> readUpdates(source, true, hasSeveralSources, batch -> {
+                    firstPassObserver.onBatch(source, batch);
                     if (removals.recordRemovals(source, batch)) {
                         removers.add(source);
                     }
@@ -108,20 +128,24 @@ final class InputCheck {
 
     private void readUpdates(
             Source source, boolean isFirstPass, boolean hasSeveralSources, Consumer<UpdateBatch> consumer) {
-        try (BufferedInputStream content = source.openContent(settings.columns(), _ -> {})) {
+        Observer observer = isFirstPass ? firstPassObserver : NO_OBSERVER;
+        try (BufferedInputStream content = source.openContent(settings.columns(), observer::onRead)) {
+            observer.beforeSource(content);
             ImportParameters parameters = settings.chooseParameters(source, content);
             String derivedTag = settings.tag() == null ? parameters.tag() : null;
+            List<String> ignoredColumns;
             if (derivedTag == null && (hasSeveralSources || source.isPart())) {
                 // A later pass must not count the part again, nor judge it as a whole input.
-                reader.readUpdates(
+                ignoredColumns = reader.readUpdates(
                         content, parameters, isFirstPass ? parts : new TableSet(), source.location(), consumer);
             } else if (JobOutput.isPartName(source.fileName())) {
                 TableSet onlyPart = new TableSet();
-                reader.readUpdates(content, parameters, onlyPart, source.fileName(), consumer);
+                ignoredColumns = reader.readUpdates(content, parameters, onlyPart, source.fileName(), consumer);
                 onlyPart.checkParts();
             } else {
-                reader.readUpdates(content, parameters, null, source.location(), consumer);
+                ignoredColumns = reader.readUpdates(content, parameters, null, source.location(), consumer);
             }
+            observer.afterSource(ignoredColumns);
             if (derivedTag != null) {
                 derivedTags.put(source, TagNames.normalize(derivedTag));
             }

@@ -75,7 +75,12 @@ public final class Importer {
      * @throws OrthantException whose detail says how much of the input was imported
      */
     public ImportResponse importStream(InputStream body, ImportOptions options) {
-        String tag = ImportTargets.getValidTag(options.format(), options.tag(), options.columns(), options.replaces());
+        String tag = null;
+        if (options.replacedTags() == null) {
+            tag = ImportTargets.getValidTag(options.format(), options.tag(), options.columns(), options.replaces());
+        } else {
+            ImportTargets.checkPrefixReplace(options.format(), options.tag(), options.columns(), options.replaces());
+        }
         BatchSender sender = new BatchSender(writes, createAccount(options), environment.loop(), options);
         try (ImportAdmission.Upload upload =
                 admission.createUpload(nextImportId.getAndIncrement(), options.clientId())) {
@@ -89,15 +94,10 @@ public final class Importer {
     private ImportResponse runImport(InputStream body, ImportOptions options, @Nullable String tag, BatchSender sender)
             throws IOException {
         try {
-            TagSet targets = tag != null
-                    ? TagSet.ofName(tag)
-                    : new TagSet(
-                            List.of(),
-                            options.columns().listTagPrefixes().stream()
-                                    .map(TagNames::normalizePrefix)
-                                    .toList());
+            TagSet targets = getTargets(options, tag);
             options.scope().checkTags(targets);
-            if (options.format() == ImportFormat.BUNDLE && options.idScheme().hasStrings()) {
+            // A replace takes effect only after its whole input, so it needs no such validation.
+            if (options.format() == ImportFormat.BUNDLE && options.idScheme().hasStrings() && !options.replaces()) {
                 try (BodyFile file = new BodyFile(
                         environment.disk(),
                         nextImportId.getAndIncrement(),
@@ -124,6 +124,20 @@ public final class Importer {
         } catch (OrthantException e) {
             throw translateError(e, sender);
         }
+    }
+
+    /** Returns the tags that the parameters name. */
+    private static TagSet getTargets(ImportOptions options, @Nullable String tag) {
+        if (options.replacedTags() != null) {
+            return TagSet.ofInterval(options.replacedTags());
+        }
+        return tag != null
+                ? TagSet.ofName(tag)
+                : new TagSet(
+                        List.of(),
+                        options.columns().listTagPrefixes().stream()
+                                .map(TagNames::normalizePrefix)
+                                .toList());
     }
 
     /** The import is durable, so a range that cannot tell its tags must not fail it (P4). */
@@ -182,6 +196,9 @@ public final class Importer {
                         sink)) {
             ImportBatch.Sink checkedStage = batch -> {
                 options.scope().checkBatch(batch.updates());
+                if (options.replacedTags() != null) {
+                    ImportTargets.checkReplacedTags(batch, options.replacedTags());
+                }
                 stage.acceptBatch(batch);
             };
             List<String> ignoredColumns = List.of();

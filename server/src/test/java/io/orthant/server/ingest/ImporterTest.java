@@ -48,6 +48,7 @@ class ImporterTest {
                 "a",
                 TableColumns.DEFAULT,
                 replaces,
+                null,
                 false,
                 false,
                 WriteOptions.withTimeout(Duration.ofSeconds(1)),

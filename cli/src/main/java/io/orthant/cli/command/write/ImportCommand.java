@@ -4,6 +4,7 @@ import io.orthant.bitmap.expression.TagNames;
 import io.orthant.cli.command.support.ConnectionOptions;
 import io.orthant.cli.command.support.Terminal;
 import io.orthant.cli.importing.BulkImport;
+import io.orthant.cli.importing.prefix.PrefixReplace;
 import io.orthant.cli.importing.source.ImportSettings;
 import io.orthant.client.OrthantClient;
 import io.orthant.client.api.ImportFormat;
@@ -13,10 +14,13 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -67,8 +71,15 @@ public final class ImportCommand implements Callable<Integer> {
     private boolean replaces;
 
     @Option(
+            names = "--replace-prefix",
+            paramLabel = "PREFIX",
+            description =
+                    "Make the input the whole content of the tags with this prefix, each tag atomically. Repeat the command to continue it.")
+    private @Nullable String replacedPrefix;
+
+    @Option(
             names = "--allow-shrink",
-            description = "Let --replace leave a tag or a tag column with less than half of its members.")
+            description = "Let a replace leave a tag, a tag column or a prefix with less than half of its members.")
     private boolean allowsShrink;
 
     @Option(names = "--allow-empty", description = "Like --allow-shrink, and also accept an input without users.")
@@ -102,6 +113,10 @@ public final class ImportCommand implements Callable<Integer> {
                 allowsEmpty,
                 allowsShrink,
                 parallelism);
+        String prefix = replacedPrefix == null ? null : PrefixReplace.parsePrefix(replacedPrefix);
+        if (prefix != null && (replaces || isInOrder)) {
+            throw new IllegalArgumentException("--replace-prefix excludes --replace and --in-order");
+        }
         boolean isInteractive = Terminal.isInteractive();
         String lineStart = isInteractive ? "\r\u001B[K" : "";
         if (isInOrder) {
@@ -109,23 +124,34 @@ public final class ImportCommand implements Callable<Integer> {
                     + String.join(", ", paths.stream().map(Path::toString).toList()));
         }
         long startNanos = System.nanoTime();
-        try (OrthantClient client = connection.connect()) {
-            BulkImport bulkImport = new BulkImport(
-                    client, settings, warning -> System.err.println(lineStart + "orthant: warning: " + warning));
+        Consumer<String> warnings = warning -> System.err.println(lineStart + "orthant: warning: " + warning);
+        try (OrthantClient client = connection.connect();
+                PrefixReplace replace = prefix == null
+                        ? null
+                        : new PrefixReplace(client, settings, prefix, getProgressDirectory(), warnings)) {
+            BulkImport bulkImport = new BulkImport(client, settings, warnings);
+            Supplier<String> progress = () -> replace == null
+                    ? describe(bulkImport.getProgress())
+                    : describe(bulkImport.getProgress(), replace.getProgress());
             try (ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor()) {
                 long intervalMillis = isInteractive ? 200 : 5_000;
                 timer.scheduleAtFixedRate(
-                        () -> System.err.print(
-                                lineStart + describe(bulkImport.getProgress()) + (isInteractive ? "" : "\n")),
+                        () -> System.err.print(lineStart + progress.get() + (isInteractive ? "" : "\n")),
                         intervalMillis,
                         intervalMillis,
                         TimeUnit.MILLISECONDS);
-                bulkImport.importPaths(paths, isInOrder);
+                if (replace == null) {
+                    bulkImport.importPaths(paths, isInOrder);
+                } else {
+                    bulkImport.replacePrefix(paths, replace);
+                }
             } catch (RuntimeException e) {
                 if (bulkImport.getProgress().finishedSourceCount() > 0
                         || bulkImport.getProgress().pairCount() > 0) {
-                    System.err.println(lineStart + "Stopped at " + describe(bulkImport.getProgress())
-                            + ". Repeating the import is safe.");
+                    System.err.println(lineStart + "Stopped at " + progress.get()
+                            + (replace == null
+                                    ? ". Repeating the import is safe."
+                                    : ". Repeat the command to continue."));
                 }
                 throw e;
             } finally {
@@ -136,8 +162,15 @@ public final class ImportCommand implements Callable<Integer> {
             BulkImport.Progress result = bulkImport.getProgress();
             System.out.printf(
                     Locale.ROOT,
-                    "Imported %,d pairs from %,d %s in %.1f s%n",
-                    result.pairCount(),
+                    "%s %,d pairs from %,d %s in %.1f s%n",
+                    replace == null
+                            ? "Imported"
+                            : String.format(
+                                    Locale.ROOT,
+                                    "Replaced the prefix %s with %,d tags and",
+                                    TagNames.describe(Objects.requireNonNull(prefix)),
+                                    replace.getProgress().tagCount()),
+                    replace == null ? result.pairCount() : replace.getProgress().pairCount(),
                     result.sourceCount(),
                     result.sourceCount() == 1 ? "file" : "files",
                     (System.nanoTime() - startNanos) / 1e9);
@@ -165,14 +198,36 @@ public final class ImportCommand implements Callable<Integer> {
         }
     }
 
-    private static String describe(BulkImport.Progress progress) {
+    private static Path getProgressDirectory() {
+        String cacheDirectory = Objects.requireNonNullElse(System.getenv("XDG_CACHE_HOME"), "");
+        String homeDirectory = Objects.requireNonNullElse(System.getenv("HOME"), System.getProperty("user.home"));
+        return (cacheDirectory.isEmpty() ? Path.of(homeDirectory, ".cache") : Path.of(cacheDirectory))
+                .resolve("orthant-replaces");
+    }
+
+    private static String describe(BulkImport.Progress reading, PrefixReplace.Progress replacing) {
+        return replacing.totalTagCount() == 0
+                ? describeReading(reading) + ", no tag replaced yet"
+                : String.format(
+                        Locale.ROOT,
+                        "%,d of %,d tags replaced, with %,d of %,d pairs",
+                        replacing.tagCount(),
+                        replacing.totalTagCount(),
+                        replacing.pairCount(),
+                        replacing.totalPairCount());
+    }
+
+    private static String describeReading(BulkImport.Progress progress) {
         String total =
                 progress.totalBytes() == 0 ? "" : String.format(Locale.ROOT, " of %,.1f", progress.totalBytes() / 1e6);
+        return String.format(Locale.ROOT, "%,.1f%s MB read", progress.readBytes() / 1e6, total);
+    }
+
+    private static String describe(BulkImport.Progress progress) {
         return String.format(
                 Locale.ROOT,
-                "%,.1f%s MB read, %,d of %,d files and %,d pairs durable",
-                progress.readBytes() / 1e6,
-                total,
+                "%s, %,d of %,d files and %,d pairs durable",
+                describeReading(progress),
                 progress.finishedSourceCount(),
                 progress.sourceCount(),
                 progress.pairCount());

@@ -62,9 +62,8 @@ public final class PartsInputStream extends GeneratedInputStream {
         location = source.location();
         BufferedInputStream content = source.openContent(settings.columns(), progress);
         part = content;
-        if (settings.replaces() && !settings.allowsEmpty() && isBlank(content)) {
-            throw new InvalidImportException(
-                    "it is empty, as a failed export leaves it; to replace without its users, omit it or pass --allow-empty");
+        if (settings.replaces() && !settings.allowsEmpty()) {
+            checkNotBlank(content);
         }
         ImportFormat format = settings.chooseParameters(source, content).format();
         if (format != ImportFormat.CSV && format != ImportFormat.IDS) {
@@ -78,14 +77,18 @@ public final class PartsInputStream extends GeneratedInputStream {
         return true;
     }
 
-    private static boolean isBlank(BufferedInputStream content) throws IOException {
+    /** Refuses a blank input of a replace. It consumes nothing. */
+    public static void checkNotBlank(BufferedInputStream content) throws IOException {
         content.mark(MAX_BLANK_BYTES);
         byte[] start = content.readNBytes(MAX_BLANK_BYTES);
         content.reset();
-        return start.length < MAX_BLANK_BYTES
+        if (start.length < MAX_BLANK_BYTES
                 && new String(start, StandardCharsets.UTF_8)
                         .replace("\uFEFF", "")
-                        .isBlank();
+                        .isBlank()) {
+            throw new InvalidImportException(
+                    "it is empty, as a failed export leaves it; to replace without its users, omit it or pass --allow-empty");
+        }
     }
 
     @Override

@@ -33,6 +33,7 @@ import io.orthant.server.ingest.Importer;
 import io.orthant.server.ingest.batch.IdScheme;
 import io.orthant.server.ingest.batch.ImportOptions;
 import io.orthant.server.ingest.format.FormBody;
+import io.orthant.server.ingest.format.ImportTargets;
 import io.orthant.server.placement.cluster.ClusterView;
 import io.orthant.server.security.Principal;
 import io.orthant.server.security.Role;
@@ -123,6 +124,9 @@ public final class WriteEndpoints {
                                 Fields.IMPORT_FORMAT,
                                 Fields.TAG,
                                 Fields.IMPORT_MODE,
+                                Fields.PREFIX,
+                                Fields.FROM_TAG,
+                                Fields.TO_TAG,
                                 Fields.ALLOW_EMPTY,
                                 Fields.ALLOW_SHRINK,
                                 Fields.ALLOW_MIXED_IDS,
@@ -279,6 +283,10 @@ public final class WriteEndpoints {
                 TableColumns.parse(parameters.find(Fields.ID_COLUMN), parameters.find(Fields.TAG_COLUMNS))
                         .withMixedIds(parameters.getOrDefault(Fields.ALLOW_MIXED_IDS, false)),
                 parameters.find(Fields.IMPORT_MODE) == Fields.ImportMode.REPLACE,
+                ImportTargets.findReplacedTags(
+                        parameters.find(Fields.PREFIX),
+                        parameters.find(Fields.FROM_TAG),
+                        parameters.find(Fields.TO_TAG)),
                 parameters.getOrDefault(Fields.ALLOW_EMPTY, false),
                 parameters.getOrDefault(Fields.ALLOW_SHRINK, false),
                 getWriteOptions(request, DEFAULT_IMPORT_TIMEOUT),

@@ -40,6 +40,7 @@ public final class Fields {
     public static final Field<Integer> TOP = Field.ofPositiveInteger("top", Integer.MAX_VALUE);
     public static final Field<String> PREFIX = new Field<>("prefix", true, JsonValues::readPrefix);
     public static final Field<String> FROM_TAG = new Field<>("from_tag", true, JsonValues::readPrefix);
+    public static final Field<String> TO_TAG = new Field<>("to_tag", true, JsonValues::readPrefix);
     public static final Field<String> TAG = Field.ofTag("tag");
     public static final Field<List<String>> TAGS = createList("tags", JsonValues::readTag);
     public static final Field<String> VERSION = Field.ofText("version");

@@ -1,5 +1,6 @@
 package io.orthant.server.ingest.batch;
 
+import io.orthant.bitmap.expression.TagInterval;
 import io.orthant.client.api.ImportFormat;
 import io.orthant.client.api.TableColumns;
 import io.orthant.server.coordinator.write.protocol.TagScope;
@@ -12,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param tag not normalized yet; required for formats that name no tags
  * @param replaces whether the input replaces the members of {@code tag}, or of all tags of the tag columns, instead of adding to them
+ * @param replacedTags unless null, the input names its tags, which must lie in this interval, and replaces all of the interval
  * @param allowsEmpty whether a replace accepts an input that adds no user
  * @param allowsShrink whether a replace may leave a target with less than half of its pairs; {@code allowsEmpty} implies it
  * @param write its timeout limits the wait for each acknowledgement, and its producer fences earlier attempts
@@ -25,6 +27,7 @@ public record ImportOptions(
         @Nullable String tag,
         TableColumns columns,
         boolean replaces,
+        @Nullable TagInterval replacedTags,
         boolean allowsEmpty,
         boolean allowsShrink,
         WriteOptions write,

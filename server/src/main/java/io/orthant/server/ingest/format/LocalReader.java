@@ -9,6 +9,7 @@ import io.orthant.server.ingest.batch.ImportBatch;
 import io.orthant.server.ingest.batch.InvalidImportException;
 import java.io.IOException;
 import java.io.InputStream;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
@@ -17,11 +18,11 @@ import org.jspecify.annotations.Nullable;
 /** Reads an input with the parsers of a node but without a cluster, so that a command can check it before it sends anything. */
 public record LocalReader(IdScheme scheme, Executor executor) {
     /**
-     * Passes the updates of {@code content}, which is decompressed and supports marks, to {@code consumer}.
+     * Passes the updates of {@code content}, which is decompressed and supports marks, to {@code consumer}. Returns the ignored columns.
      *
      * @param parts the input that a table is a part of, where it has {@code name}; null if it is a whole input
      */
-    public void readUpdates(
+    public List<String> readUpdates(
             InputStream content,
             ImportParameters parameters,
             @Nullable TableSet parts,
@@ -43,11 +44,9 @@ public record LocalReader(IdScheme scheme, Executor executor) {
                             executor,
                             TableImportReader.BLOCK_BYTES,
                             sink);
-                    if (parts == null) {
-                        reader.readRows();
-                    } else {
-                        parts.readPart(name, reader);
-                    }
+                    return parts == null
+                            ? reader.readRows()
+                            : parts.readPart(name, reader).ignoredColumns();
                 }
                 case ROARING32, ROARING64 ->
                     new RoaringImportReader(content, scheme, sink)
@@ -55,6 +54,7 @@ public record LocalReader(IdScheme scheme, Executor executor) {
                 case BUNDLE -> new RoaringImportReader(content, scheme, sink).readBundle();
                 case PARTS -> throw new InvalidImportException("the format parts is for the HTTP API; pass the files");
             }
+            return List.of();
         } catch (InvalidRoaringException e) {
             throw new InvalidImportException(String.valueOf(e.getMessage()));
         }

@@ -1,5 +1,6 @@
 package io.orthant.server.coordinator.write.protocol;
 
+import io.orthant.bitmap.expression.TagInterval;
 import io.orthant.bitmap.expression.TagNames;
 import io.orthant.bitmap.expression.TagSet;
 import io.orthant.bitmap.ids.UpdateBatch;
@@ -34,6 +35,13 @@ public record TagScope(@Nullable String prefix, boolean allowsNewUsers) {
         for (String other : tags.prefixes()) {
             if (prefix != null && !other.startsWith(prefix)) {
                 throw createError(prefix, "change all tags of the prefix " + TagNames.describe(other));
+            }
+        }
+        for (TagInterval interval : tags.intervals()) {
+            if (prefix != null
+                    && !interval.equals(
+                            TagInterval.ofPrefix(prefix).findPart(interval.fromName(), interval.toName()))) {
+                throw createError(prefix, "change the tags " + TagNames.describe(interval.toString()));
             }
         }
     }

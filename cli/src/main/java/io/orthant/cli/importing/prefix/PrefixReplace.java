@@ -1,0 +1,317 @@
+package io.orthant.cli.importing.prefix;
+
+import io.orthant.bitmap.expression.TagInterval;
+import io.orthant.bitmap.expression.TagNames;
+import io.orthant.bitmap.ids.UpdateBatch;
+import io.orthant.cli.importing.prefix.PairSorter.Size;
+import io.orthant.cli.importing.source.ImportSettings;
+import io.orthant.client.OrthantClient;
+import io.orthant.client.OrthantException;
+import io.orthant.client.api.IdType;
+import io.orthant.client.api.ImportFormat;
+import io.orthant.client.api.ImportParameters;
+import io.orthant.client.api.ReplacedPrefix;
+import io.orthant.client.api.TagCount;
+import io.orthant.client.api.TagsResponse;
+import java.io.Closeable;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Makes an input the whole content of a prefix. It first sorts the input by tag into a temporary file, so nothing changes unless all of the
+ * input is valid. Then it cuts the prefix into <em>parts</em>, which are adjacent intervals of names, and replaces each with one request.
+ * A node thus holds a second copy only of the parts in flight, and a failure repeats only those.
+ */
+public final class PrefixReplace implements Closeable {
+    /** A part holds its locks for about a second. It is larger only if one tag is, or if there would be over {@link #MAX_PART_COUNT}. */
+    private static final long PART_PAIR_COUNT = 4 << 20;
+
+    /** The same for sparse and string IDs. */
+    private static final long PART_BYTES = 32 << 20;
+
+    /** Every part takes three log entries and two records in every range. */
+    private static final int MAX_PART_COUNT = 1000;
+
+    /** Bounds the switch in a range, which its updates wait for, and the staged names. */
+    private static final int MAX_PART_TAG_COUNT = 2000;
+
+    private static final int LISTED_TAG_COUNT = 2000;
+
+    /** Sends a request until it has succeeded. */
+    public interface Uploader {
+        void uploadPart(String description, ImportParameters parameters, BodyOpener body) throws InterruptedException;
+    }
+
+    /** Opens the body of a request anew for each attempt. */
+    public interface BodyOpener {
+        InputStream openBody() throws IOException;
+    }
+
+    /** The parts that have switched, also in an interrupted command. The totals are 0 while the input is being read. */
+    public record Progress(int tagCount, int totalTagCount, long pairCount, long totalPairCount) {}
+
+    private record Part(ReplacedPrefix bounds, TagInterval tags, int tagCount, long pairCount) {}
+
+    private interface PartAction {
+        void visitPart(Part part) throws IOException, InterruptedException;
+    }
+
+    private final OrthantClient client;
+    private final ImportSettings settings;
+    private final String prefix;
+    private final Path progressDirectory;
+    private final Consumer<String> warnings;
+    private final SpoolFile file = new SpoolFile();
+    private final PairSorter sorter;
+    private final AtomicInteger tagCount = new AtomicInteger();
+    private final AtomicLong pairCount = new AtomicLong();
+    private volatile List<Part> parts = List.of();
+
+    public PrefixReplace(
+            OrthantClient client,
+            ImportSettings settings,
+            String prefix,
+            Path progressDirectory,
+            Consumer<String> warnings)
+            throws IOException {
+        this.client = client;
+        this.settings = settings;
+        this.prefix = prefix;
+        this.progressDirectory = progressDirectory;
+        this.warnings = warnings;
+        sorter = new PairSorter(file, Runtime.getRuntime().maxMemory() / 2, settings.parallelism());
+    }
+
+    /** Returns the normalized {@code prefix}, or throws if a replace must not have it. */
+    public static String parsePrefix(String prefix) {
+        if (prefix.isEmpty()) {
+            throw new IllegalArgumentException("--replace-prefix is empty, which would replace all tags");
+        }
+        return TagNames.normalizePrefix(prefix);
+    }
+
+    /** Takes a batch of the input that {@code location} names. Several threads may call it at once. */
+    public void addBatch(String location, UpdateBatch batch) {
+        for (UpdateBatch.Cursor update = batch.openCursor(); update.next(); ) {
+            String tag = update.getTag();
+            if (!tag.startsWith(prefix)) {
+                throw createRefusal(location + ": the tag " + TagNames.describe(tag)
+                        + " does not start with the prefix " + TagNames.describe(prefix) + " of --replace-prefix");
+            }
+            if (update.getKind() != UpdateBatch.Kind.ADD) {
+                throw createRefusal(location + ": a row of the tag " + TagNames.describe(tag)
+                        + " is no addition, and --replace-prefix takes only the final members");
+            }
+        }
+        try {
+            sorter.addBatch(batch);
+        } catch (IOException e) {
+            throw createSpoolError(e);
+        }
+    }
+
+    /** Call it once, after the last batch. */
+    public void replaceParts(Uploader uploader) throws InterruptedException {
+        List<Part> planned;
+        try {
+            planned = planParts(sorter.finishSorting());
+        } catch (IOException e) {
+            throw createSpoolError(e);
+        }
+        if (!settings.allowsEmpty() && planned.stream().allMatch(part -> part.pairCount == 0)) {
+            throw createRefusal("the input is empty or adds no user, as after a failed export;"
+                    + " to empty the tags of the prefix, pass --allow-empty");
+        }
+        parts = planned;
+        long[] currentCounts = settings.allowsEmpty() || settings.allowsShrink() ? null : countCurrentPairs();
+        if (currentCounts != null) {
+            checkShrinkage(currentCounts);
+        }
+        ProgressFile progress = new ProgressFile(progressDirectory, client.getClusterId(), prefix, warnings);
+        String inputKey = ProgressFile.computeHash(sorter.getChecksum() + " " + parts);
+        List<Part> remaining = skipCommittedParts(inputKey, progress.startReplace(inputKey), currentCounts);
+        boolean hasStringIds = client.getIdType() == IdType.STRING;
+        visitParts(remaining, part -> {
+            uploader.uploadPart(
+                    "the tags " + TagNames.describe(part.tags.toString()),
+                    ImportParameters.ofPrefix(ImportFormat.BUNDLE, part.bounds, true, true),
+                    () -> new PartBody(file.new MergingReader(part.tags), hasStringIds));
+            progress.recordPart(computeKey(inputKey, part));
+            recordPart(part);
+        });
+        progress.finishReplace();
+    }
+
+    /** Any thread may call it. */
+    public Progress getProgress() {
+        return new Progress(
+                tagCount.get(),
+                parts.stream().mapToInt(Part::tagCount).sum(),
+                pairCount.get(),
+                parts.stream().mapToLong(Part::pairCount).sum());
+    }
+
+    @Override
+    public void close() throws IOException {
+        file.close();
+    }
+
+    /** The parts cover the whole prefix, so they also empty the tags that the input lacks. */
+    private List<Part> planParts(NavigableMap<String, Size> sizesByTag) {
+        Size total = sizesByTag.values().stream().reduce(Size.ZERO, Size::plus);
+        long maxPairCount = Math.max(PART_PAIR_COUNT, total.pairCount() / MAX_PART_COUNT);
+        long maxBytes = Math.max(PART_BYTES, total.byteCount() / MAX_PART_COUNT);
+        List<Part> planned = new ArrayList<>();
+        String fromTag = null;
+        Size size = Size.ZERO;
+        int partTagCount = 0;
+        for (Map.Entry<String, Size> entry : sizesByTag.entrySet()) {
+            if (size.pairCount() >= maxPairCount
+                    || size.byteCount() >= maxBytes
+                    || partTagCount == MAX_PART_TAG_COUNT) {
+                planned.add(createPart(fromTag, entry.getKey(), partTagCount, size));
+                fromTag = entry.getKey();
+                size = Size.ZERO;
+                partTagCount = 0;
+            }
+            size = size.plus(entry.getValue());
+            partTagCount++;
+        }
+        planned.add(createPart(fromTag, null, partTagCount, size));
+        return planned;
+    }
+
+    private Part createPart(@Nullable String fromTag, @Nullable String toTag, int partTagCount, Size size) {
+        TagInterval tags = Objects.requireNonNull(TagInterval.ofPrefix(prefix).findPart(fromTag, toTag));
+        return new Part(new ReplacedPrefix(prefix, fromTag, toTag), tags, partTagCount, size.pairCount());
+    }
+
+    /** Returns the pairs that the cluster has in each part. */
+    private long[] countCurrentPairs() {
+        long[] counts = new long[parts.size()];
+        int partIndex = 0;
+        for (String fromTag = prefix; fromTag != null; ) {
+            TagsResponse page = client.listTags(prefix, fromTag, LISTED_TAG_COUNT);
+            for (TagCount tag : page.tags()) {
+                while (!parts.get(partIndex).tags.contains(tag.tag())) {
+                    partIndex++;
+                }
+                counts[partIndex] += tag.count();
+            }
+            fromTag = page.nextTag();
+        }
+        return counts;
+    }
+
+    /** Rows may repeat, so it counts the pairs in the sorted file, until they suffice. */
+    private void checkShrinkage(long[] currentCounts) throws InterruptedException {
+        long currentCount = Arrays.stream(currentCounts).sum();
+        AtomicLong newCount = new AtomicLong();
+        visitParts(parts, part -> {
+            if (2 * newCount.get() < currentCount) {
+                SpoolFile.MergingReader reader = file.new MergingReader(part.tags);
+                for (SpoolFile.Entry entry = reader.readEntry(); entry != null; entry = reader.readEntry()) {
+                    newCount.addAndGet(entry.userIds().getCardinality());
+                }
+            }
+        });
+        if (2 * newCount.get() < currentCount) {
+            throw createRefusal("the replace would shrink the tags of the prefix " + TagNames.describe(prefix)
+                    + " from " + currentCount + " to " + newCount
+                    + " members, which is less than half, as after a failed export or with a file of only the"
+                    + " changed rows; if the input is complete, pass --allow-shrink");
+        }
+    }
+
+    /** Returns the other parts. One that has lost half of its pairs since its commit, as through a drop, is replaced again. */
+    private List<Part> skipCommittedParts(String inputKey, Set<String> committedKeys, long @Nullable [] knownCounts) {
+        if (committedKeys.isEmpty()) {
+            return parts;
+        }
+        long[] currentCounts = knownCounts == null ? countCurrentPairs() : knownCounts;
+        List<Part> remaining = new ArrayList<>();
+        for (int index = 0; index < parts.size(); index++) {
+            Part part = parts.get(index);
+            if (committedKeys.contains(computeKey(inputKey, part)) && 2 * currentCounts[index] >= part.pairCount) {
+                recordPart(part);
+            } else {
+                remaining.add(part);
+            }
+        }
+        if (remaining.size() < parts.size()) {
+            warnings.accept(String.format(
+                    Locale.ROOT,
+                    "continuing an interrupted command with the same input, which has replaced %,d tags",
+                    tagCount.get()));
+        }
+        return remaining;
+    }
+
+    /** Two commands that share the file at once cannot take each other's parts for their own. */
+    private static String computeKey(String inputKey, Part part) {
+        return ProgressFile.computeHash(inputKey + " " + part);
+    }
+
+    private void recordPart(Part part) {
+        tagCount.addAndGet(part.tagCount);
+        pairCount.addAndGet(part.pairCount);
+    }
+
+    /** Visits in parallel. After a failure, the running actions end and no other starts. */
+    private void visitParts(List<Part> visited, PartAction action) throws InterruptedException {
+        Queue<Part> queue = new ConcurrentLinkedQueue<>(visited);
+        Callable<Boolean> worker = () -> {
+            try {
+                for (Part part = queue.poll(); part != null; part = queue.poll()) {
+                    action.visitPart(part);
+                }
+                return true;
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            } finally {
+                queue.clear();
+            }
+        };
+        try (ExecutorService threads = Executors.newCachedThreadPool()) {
+            for (Future<Boolean> result : threads.invokeAll(Collections.nCopies(settings.parallelism(), worker))) {
+                result.get();
+            }
+        } catch (ExecutionException e) {
+            throw e.getCause() instanceof RuntimeException unchecked ? unchecked : OrthantException.from(e);
+        }
+    }
+
+    private static IllegalArgumentException createRefusal(String problem) {
+        return new IllegalArgumentException(problem + "; nothing was imported");
+    }
+
+    private static IllegalArgumentException createSpoolError(IOException cause) {
+        return new IllegalArgumentException(
+                "cannot sort the input in " + System.getProperty("java.io.tmpdir") + ": " + cause.getMessage()
+                        + "; free space there, or name another directory with -Djava.io.tmpdir in ORTHANT_JAVA_OPTS;"
+                        + " nothing was imported",
+                cause);
+    }
+}
