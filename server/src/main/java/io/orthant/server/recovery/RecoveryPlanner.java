@@ -199,7 +199,7 @@ final class RecoveryPlanner {
                 source != null && SourceSelector.isComplete(source, candidates),
                 new Command.Reconcile(false, List.of(), 0, newest.version() + 1, values),
                 List.of(),
-                RestoreFence.fromMetadata(Map.of()));
+                RestoreFence.INITIAL);
     }
 
     private RangePlan planRange(IdInterval interval, List<Candidate> candidates) {
@@ -243,7 +243,7 @@ final class RecoveryPlanner {
         return streamReplicas()
                 .map(ReplicaReport::restoreFence)
                 .max(Comparator.comparingLong(RestoreFence::claimedEpoch).thenComparingLong(RestoreFence::endedEpoch))
-                .orElse(RestoreFence.fromMetadata(Map.of()));
+                .orElse(RestoreFence.INITIAL);
     }
 
     /** All voters are pending, so the range serves only once each has the data. The controller balances them afterwards. */

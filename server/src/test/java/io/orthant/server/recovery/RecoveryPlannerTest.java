@@ -363,7 +363,7 @@ class RecoveryPlannerTest {
                 new TermHistory(changes),
                 splitIndexes,
                 new ReplicaReport.TagProgress(0, Set.of(), Set.of(), Set.of()),
-                RestoreFence.fromMetadata(Map.of()),
+                RestoreFence.INITIAL,
                 Map.of());
     }
 

@@ -6,7 +6,6 @@ import io.orthant.server.coordinator.read.protocol.RestoreVersions;
 import io.orthant.server.replica.range.RestoreFence;
 import io.orthant.server.replica.range.RestoreStep;
 import java.util.List;
-import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 class RestoreStepsTest {
@@ -15,7 +14,7 @@ class RestoreStepsTest {
     private static final RestoreStep LOAD = new RestoreStep.Load(new byte[0]);
     private static final RestoreStep COMMIT = new RestoreStep.Open(5);
     private static final RestoreFence CLOSED =
-            RestoreFence.fromMetadata(Map.of()).applyStep(5, CLAIM).applyStep(5, CLOSE);
+            RestoreFence.INITIAL.applyStep(5, CLAIM).applyStep(5, CLOSE);
 
     @Test
     void higherClaimRefusesEveryStep() {
@@ -34,8 +33,8 @@ class RestoreStepsTest {
 
     @Test
     void rangesReadBeforeAndAfterARestoreAreIncomplete() {
-        long before = RestoreVersions.readVersion(Map.of());
-        long after = RestoreVersions.readVersion(CLOSED.applyStep(5, COMMIT).mergeInto(Map.of()));
+        long before = RestoreVersions.readVersion(RestoreFence.INITIAL);
+        long after = RestoreVersions.readVersion(CLOSED.applyStep(5, COMMIT));
         assertThat(RestoreVersions.merge(before, after)).isEqualTo(RestoreVersions.INCOMPLETE);
         assertThat(RestoreVersions.merge(after, after)).isEqualTo(5);
     }

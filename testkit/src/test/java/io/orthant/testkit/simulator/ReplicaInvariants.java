@@ -4,6 +4,7 @@ import io.orthant.bitmap.IdInterval;
 import io.orthant.server.node.NodeCore;
 import io.orthant.server.replica.range.Attestation;
 import io.orthant.server.replica.range.LocalReplica;
+import io.orthant.server.replica.range.RangeAttributes;
 import io.orthant.server.replica.range.RangeDescriptor;
 import io.orthant.server.replica.range.ReadView;
 import io.orthant.server.replica.range.ViewLease;
@@ -25,6 +26,7 @@ final class ReplicaInvariants {
             RangeDescriptor descriptor,
             long digest,
             Map<String, String> metadata,
+            RangeAttributes attributes,
             TagVersions tagVersions,
             TagOperationRegistry tagRegistry) {
         /** A replica without a leader deletes the records of completed operations by itself, without an entry. */
@@ -33,6 +35,7 @@ final class ReplicaInvariants {
                     descriptor,
                     digest,
                     metadata,
+                    attributes,
                     tagVersions.withForgottenId(other.tagVersions.forgottenId()),
                     tagRegistry);
         }
@@ -87,6 +90,7 @@ final class ReplicaInvariants {
                     view.descriptor(),
                     view.data().computeDigest(),
                     view.metadata(),
+                    view.attributes(),
                     view.tagVersions(),
                     view.tagRegistry());
             Content expected = contentsByIndex.computeIfAbsent(index, _ -> content);

@@ -6,10 +6,8 @@ import io.orthant.server.replica.range.LocalReplica;
 import io.orthant.server.replica.range.LocalReplicas;
 import io.orthant.server.replica.range.RangeDescriptor;
 import io.orthant.server.replica.range.ReadView;
-import io.orthant.server.replica.range.RestoreFence;
+import io.orthant.server.replica.range.TagRecordExpiry;
 import io.orthant.server.replica.range.ViewLease;
-import io.orthant.server.replica.state.ReconciliationKeys;
-import io.orthant.server.replica.state.TagRecordExpiry;
 import io.orthant.server.replica.tags.Admission;
 import io.orthant.server.replica.tags.Decision;
 import io.orthant.server.replica.tags.TagOperation;
@@ -95,8 +93,9 @@ final class TagReconciler {
 
     /** Returns the {@code completedId} that the range has yet to reach, or 0. */
     private static long getRequiredId(ReadView view) {
-        long operationId = ReconciliationKeys.readOperationId(view.metadata());
-        return operationId > view.tagVersions().completedId() && !RestoreFence.isClosed(view.metadata())
+        long operationId = view.attributes().reconciledOperationId();
+        return operationId > view.tagVersions().completedId()
+                        && view.attributes().fence().isOpen()
                 ? operationId
                 : 0;
     }

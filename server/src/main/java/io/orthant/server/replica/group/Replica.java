@@ -27,7 +27,6 @@ import io.orthant.server.replica.range.ViewLease;
 import io.orthant.server.replica.range.Write;
 import io.orthant.server.replica.state.ConversionClock;
 import io.orthant.server.replica.state.RangeState;
-import io.orthant.server.replica.state.ReconciliationKeys;
 import io.orthant.server.replica.state.TermHistory;
 import io.orthant.server.replica.store.NodeStore;
 import io.orthant.server.replica.store.ReplicaPersistence;
@@ -227,7 +226,7 @@ public final class Replica implements LocalReplica {
 
     /** See {@code PreSplitRetainer}. */
     public boolean isPreSplit() {
-        return ReconciliationKeys.isPreSplit(applier.getView().metadata());
+        return applier.getView().attributes().isPreSplit();
     }
 
     private LeaderTerm createTerm(Leader leader) {

@@ -9,17 +9,20 @@ import java.util.Set;
 import java.util.TreeMap;
 
 /**
- * The metadata of a {@link RangeImage}, which encodes its {@link TagImage} and definitions only while it is read. Every range keeps its last
+ * The metadata of a {@link RangeImage}, which encodes its attributes, {@link TagImage} and definitions only while it is read. Every range keeps its last
  * image on the heap, and the encoding would hold a separate copy of the same tag names for each. Immutable.
  */
 public final class ImageMetadata extends AbstractMap<String, String> {
     private final Map<String, String> plainEntries;
+    private final RangeAttributes attributes;
     private final TagImage tags;
     private final RangeDefinitions definitions;
     private volatile long tagBytes = -1;
 
-    public ImageMetadata(Map<String, String> plainEntries, TagImage tags, RangeDefinitions definitions) {
+    public ImageMetadata(
+            Map<String, String> plainEntries, RangeAttributes attributes, TagImage tags, RangeDefinitions definitions) {
         this.plainEntries = plainEntries;
+        this.attributes = attributes;
         this.tags = tags;
         this.definitions = definitions;
     }
@@ -31,12 +34,21 @@ public final class ImageMetadata extends AbstractMap<String, String> {
         NavigableMap<String, String> entries = new TreeMap<>(metadata);
         TagImage tags = TagImage.takeFrom(entries);
         RangeDefinitions definitions = RangeDefinitions.takeFrom(entries);
-        return new ImageMetadata(Collections.unmodifiableMap(entries), tags, definitions);
+        RangeAttributes attributes = RangeAttributes.takeFrom(entries);
+        return new ImageMetadata(Collections.unmodifiableMap(entries), attributes, tags, definitions);
     }
 
     /** Returns the entries other than those of the tags and the definitions. */
     public Map<String, String> getPlainEntries() {
         return plainEntries;
+    }
+
+    public RangeAttributes getAttributes() {
+        return attributes;
+    }
+
+    public ImageMetadata withAttributes(RangeAttributes newAttributes) {
+        return new ImageMetadata(plainEntries, newAttributes, tags, definitions);
     }
 
     public TagImage getTags() {
@@ -57,6 +69,7 @@ public final class ImageMetadata extends AbstractMap<String, String> {
     @Override
     public Set<Entry<String, String>> entrySet() {
         Map<String, String> entries = tags.addTo(plainEntries);
+        attributes.writeTo(entries);
         definitions.writeTo(entries);
         return Collections.unmodifiableMap(entries).entrySet();
     }

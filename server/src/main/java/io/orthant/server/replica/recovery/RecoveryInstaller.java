@@ -17,11 +17,11 @@ import io.orthant.server.replica.range.ImageMetadata;
 import io.orthant.server.replica.range.LogRecords.NodeImage;
 import io.orthant.server.replica.range.LogRecords.ReplicaImage;
 import io.orthant.server.replica.range.Operation;
+import io.orthant.server.replica.range.RangeAttributes;
 import io.orthant.server.replica.range.RangeDescriptor;
 import io.orthant.server.replica.range.RangeImage;
 import io.orthant.server.replica.range.Write;
 import io.orthant.server.replica.state.RangeState;
-import io.orthant.server.replica.state.ReconciliationKeys;
 import io.orthant.server.replica.store.CompactionPolicy;
 import io.orthant.server.replica.store.ReplicaLoader;
 import io.orthant.server.replica.store.SegmentFiles;
@@ -160,8 +160,7 @@ final class RecoveryInstaller {
     }
 
     private static boolean isPreSplit(StoredReplica replica) {
-        return ReconciliationKeys.isPreSplit(
-                ImageMetadata.copyOf(replica.image.metadata()).getPlainEntries());
+        return ImageMetadata.copyOf(replica.image.metadata()).getAttributes().isPreSplit();
     }
 
     private static StoredReplica takeReplica(StoredReplica old, Member member) {
@@ -189,8 +188,9 @@ final class RecoveryInstaller {
     private StoredReplica createEmptyReplica(RangePlan plan, Member member) {
         RangeDescriptor descriptor =
                 new RangeDescriptor(plan.descriptor().interval(), new Configuration(0, List.of(), 0));
-        RangeImage image = new RangeImage(
-                0, 0, descriptor, 0, List.of(), plan.restoreFence().mergeInto(Map.of()), List.of());
+        ImageMetadata metadata =
+                ImageMetadata.copyOf(Map.of()).withAttributes(RangeAttributes.ofFence(plan.restoreFence()));
+        RangeImage image = new RangeImage(0, 0, descriptor, 0, List.of(), metadata, List.of());
         return createReplica(
                 image,
                 new RangeState(image, RangeStore.create(environment.nativeHeap(), image.getStoreInterval())),

@@ -108,13 +108,13 @@ public record ReplicaReport(
                 replicaId,
                 state.storeId(),
                 state.term(),
-                ReconciliationKeys.isPreSplit(view.metadata()),
+                view.attributes().isPreSplit(),
                 LogPosition.ofEntry(log, view.appliedIndex()),
                 LogPosition.ofEntry(log, log.getLastIndex()),
                 TermHistory.collect(image, log, log.getLastIndex()),
                 splitIndexes,
                 tags,
-                RestoreFence.fromMetadata(view.metadata()),
+                view.attributes().fence(),
                 metadata);
     }
 

@@ -46,7 +46,7 @@ public record OperationEvidence(long lastId, Set<Long> committedIds, Map<String,
         public void addView(ReadView view) {
             TagVersions versions = view.tagVersions();
             addId(Math.max(view.tagRegistry().lastId(), versions.completedId()));
-            addId(ReconciliationKeys.readOperationId(view.metadata()));
+            addId(view.attributes().reconciledOperationId());
             versions.staged().forEach(change -> addId(change.operationId()));
             versions.resolvedIds().forEach(this::addId);
             if (!versions.records().equals(visitedRecords)) {

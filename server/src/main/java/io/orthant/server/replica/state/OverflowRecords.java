@@ -11,21 +11,17 @@ import java.net.URLEncoder;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Base64;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Which increments of the latest writes have overflowed, so that a duplicate gets the same reply. The records are lines of one entry of
- * the range's metadata. A record holds the ranks of the pairs among the write's increments, since user IDs must not outlive a deletion.
+ * Which increments of the latest writes have overflowed, so that a duplicate gets the same reply. The records are lines of one of
+ * the range's attributes. A record holds the ranks of the pairs among the write's increments, since user IDs must not outlive a deletion.
  * So it does not apply to a duplicate that a split has cut.
  */
 final class OverflowRecords {
-    private static final String METADATA_KEY = "overflows";
-
     /** The oldest records are dropped beyond this many characters, but never the newest. */
     private static final int MAX_LENGTH = 32 << 10;
 
@@ -34,12 +30,11 @@ final class OverflowRecords {
     private OverflowRecords() {}
 
     /**
-     * Returns {@code metadata} with a record of the increments of {@code batch} that are in {@code overflows}.
+     * Returns {@code olderRecords} with a record of the increments of {@code batch} that are in {@code overflows}.
      *
      * @param source the write's producer or stream, and {@code number} its sequence or offset
      */
-    static Map<String, String> addRecord(
-            Map<String, String> metadata, String source, long number, UpdateBatch batch, UpdateBatch overflows) {
+    static String addRecord(String olderRecords, String source, long number, UpdateBatch batch, UpdateBatch overflows) {
         Map<Increment, Integer> remainingCounts = new HashMap<>();
         listIncrements(overflows).forEach(increment -> remainingCounts.merge(increment, 1, Integer::sum));
         IdSet.Builder ranks = new IdSet.Builder();
@@ -53,18 +48,13 @@ final class OverflowRecords {
         }
         String records = formatKey(source, number, batch)
                 + Base64.getEncoder().encodeToString(ranks.build().toBytes()) + "\n";
-        String olderRecords = metadata.getOrDefault(METADATA_KEY, "");
         int keptLength = olderRecords.lastIndexOf('\n', MAX_LENGTH - records.length()) + 1;
-        Map<String, String> copy = new TreeMap<>(metadata);
-        copy.put(METADATA_KEY, records + olderRecords.substring(0, keptLength));
-        return Collections.unmodifiableMap(copy);
+        return records + olderRecords.substring(0, keptLength);
     }
 
     /** Returns the encoded increments of {@code batch} that a record names, or null if there is no record. */
-    static byte @Nullable [] findOverflows(
-            Map<String, String> metadata, String source, long number, UpdateBatch batch) {
-        String records = metadata.get(METADATA_KEY);
-        if (records == null) {
+    static byte @Nullable [] findOverflows(String records, String source, long number, UpdateBatch batch) {
+        if (records.isEmpty()) {
             return null;
         }
         String key = formatKey(source, number, batch);

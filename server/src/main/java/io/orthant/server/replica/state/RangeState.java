@@ -22,12 +22,14 @@ import io.orthant.server.replica.range.ImageMetadata;
 import io.orthant.server.replica.range.Operation;
 import io.orthant.server.replica.range.Outcome;
 import io.orthant.server.replica.range.ProducerTable;
+import io.orthant.server.replica.range.RangeAttributes;
 import io.orthant.server.replica.range.RangeDescriptor;
 import io.orthant.server.replica.range.RangeImage;
 import io.orthant.server.replica.range.ReadView;
 import io.orthant.server.replica.range.RestoreFence;
 import io.orthant.server.replica.range.RestoreStep;
 import io.orthant.server.replica.range.TagImage;
+import io.orthant.server.replica.range.TagRecordExpiry;
 import io.orthant.server.replica.range.Write;
 import io.orthant.server.replica.streams.IngestReply;
 import io.orthant.server.replica.streams.StreamTable;
@@ -75,9 +77,6 @@ public final class RangeState {
     private static final RecordCodec FORMAT_3_DECODER = RecordCodec.createDecoder(
             Command.TYPES.subList(0, Command.TYPES.indexOf(Command.ApplyWrites.class)), TagFormat3.PREDECESSORS);
 
-    /** In the metadata of a right half; see {@link RangeStore#getBirthSeconds}. */
-    private static final String BIRTH_SECONDS_KEY = "storage/birth-seconds";
-
     private static final Result DONE = new Result.Completed(Outcome.DONE, 0);
 
     /** A payload starts with the index of its command's type. */
@@ -89,12 +88,24 @@ public final class RangeState {
     private RangeStore store;
     private TagStager stager;
     private RangeDescriptor descriptor;
+
+    /** Empty except in the system range. */
     private Map<String, String> metadata;
+
     private StreamTable streams;
     private RangeDefinitions definitions;
     private TermHistory termHistory;
     private long index;
     private long term;
+
+    // The components of RangeAttributes.
+    private RestoreFence fence;
+    private long openingClockMillis;
+    private long reconciledOperationId;
+    private boolean isPreSplit;
+    private long conversionClockMillis;
+    private TagRecordExpiry recordExpiry;
+    private String overflowRecords;
 
     public RangeState(RangeImage image, RangeStore store) {
         this.store = store;
@@ -110,11 +121,15 @@ public final class RangeState {
         termHistory = TermHistory.readFrom(imageMetadata.getPlainEntries());
         index = image.index();
         term = image.term();
-        restoreBirthSeconds();
-    }
-
-    private void restoreBirthSeconds() {
-        store.setBirthSeconds(Integer.parseInt(metadata.getOrDefault(BIRTH_SECONDS_KEY, "0")));
+        RangeAttributes attributes = imageMetadata.getAttributes();
+        fence = attributes.fence();
+        openingClockMillis = attributes.openingClockMillis();
+        reconciledOperationId = attributes.reconciledOperationId();
+        isPreSplit = attributes.isPreSplit();
+        conversionClockMillis = attributes.conversionClockMillis();
+        recordExpiry = attributes.recordExpiry();
+        overflowRecords = attributes.overflowRecords();
+        store.setBirthSeconds(attributes.birthSeconds());
     }
 
     public static byte[] encodeCommand(Command command) {
@@ -175,6 +190,7 @@ public final class RangeState {
                 0,
                 store.getVersion(),
                 metadata,
+                createAttributes(),
                 stager.getVersions(),
                 registrar.getRegistry(),
                 streams,
@@ -194,7 +210,7 @@ public final class RangeState {
         if (entry.configuration() != null) {
             descriptor = new RangeDescriptor(descriptor.interval(), entry.configuration());
         }
-        if (command != null && ConversionClock.isPending(metadata)) {
+        if (command != null && conversionClockMillis == RangeAttributes.PENDING_CONVERSION) {
             recordConversionClock(entry);
         }
         return switch (command) {
@@ -231,7 +247,7 @@ public final class RangeState {
                 || decoded instanceof Command.AdvanceClock) {
             // Separates the records of the two releases even if the leader has measured no time.
             advanceClock(1);
-            metadata = ConversionClock.writeClock(metadata, producers.getClockMillis());
+            conversionClockMillis = producers.getClockMillis();
         }
     }
 
@@ -239,8 +255,7 @@ public final class RangeState {
         long previousPeriod = producers.getClockMillis() / TagRecordExpiry.CHECK_PERIOD_MILLIS;
         producers.advanceClock(elapsedMillis);
         if (producers.getClockMillis() / TagRecordExpiry.CHECK_PERIOD_MILLIS > previousPeriod) {
-            metadata = stager.expireRecords(TagRecordExpiry.readFrom(metadata), producers.getClockMillis())
-                    .writeTo(metadata);
+            recordExpiry = stager.expireRecords(recordExpiry, producers.getClockMillis());
         }
     }
 
@@ -255,7 +270,7 @@ public final class RangeState {
         if (write.operation() instanceof Operation.Restore(long epoch, RestoreStep step)) {
             return applyRestoreStep(epoch, step);
         }
-        if (RestoreFence.isClosed(metadata)) {
+        if (!fence.isOpen()) {
             return new Result.Completed(Outcome.FENCED, 0);
         }
         if (write.operation() instanceof Operation.ChangeTags change && !change.recordsProducer()) {
@@ -299,13 +314,13 @@ public final class RangeState {
             return null;
         }
         if (!isNew) {
-            return OverflowRecords.findOverflows(metadata, source, number, batch);
+            return OverflowRecords.findOverflows(overflowRecords, source, number, batch);
         }
         UpdateBatch overflows = UserValues.takeOverflows(store);
         if (overflows.isEmpty()) {
             return null;
         }
-        metadata = OverflowRecords.addRecord(metadata, source, number, batch, overflows);
+        overflowRecords = OverflowRecords.addRecord(overflowRecords, source, number, batch, overflows);
         return overflows.getBytes();
     }
 
@@ -370,7 +385,6 @@ public final class RangeState {
     }
 
     private Result applyRestoreStep(long epoch, RestoreStep step) {
-        RestoreFence fence = RestoreFence.fromMetadata(metadata);
         if (!fence.admitsStep(epoch, step)) {
             return new Result.Completed(Outcome.STALE_SEQUENCE, 0);
         }
@@ -379,9 +393,10 @@ public final class RangeState {
         }
         RestoreFence next = fence.applyStep(epoch, step);
         if (fence.discardsData(next)) {
+            int birthSeconds = store.getBirthSeconds();
             store.close();
             store = RangeStore.create(store.getHeap(), descriptor.interval());
-            restoreBirthSeconds();
+            store.setBirthSeconds(birthSeconds);
             stager = new TagStager(stager.getVersions(), store);
             streams = StreamTable.EMPTY;
             definitions = definitions.withResolved(RangeDefinitions.RESTORE_ID, false);
@@ -396,11 +411,11 @@ public final class RangeState {
         if (step instanceof RestoreStep.LoadDefinitions(String update)) {
             definitions = definitions.withStaged(RangeDefinitions.RESTORE_ID, update);
         }
-        metadata = next.mergeInto(metadata);
         if (!fence.isOpen() && next.isOpen()) {
-            metadata = RestoreFence.writeOpeningClock(metadata, producers.getClockMillis());
+            openingClockMillis = producers.getClockMillis();
             definitions = definitions.withResolved(RangeDefinitions.RESTORE_ID, true);
         }
+        fence = next;
         return DONE;
     }
 
@@ -427,9 +442,9 @@ public final class RangeState {
         }
         long operationId =
                 descriptor.interval().contains(0) ? registrar.skipIds(command.operationId()) : command.operationId();
-        metadata = ReconciliationKeys.raiseOperationId(metadata, operationId);
-        metadata = ReconciliationKeys.setPreSplit(metadata, false);
-        metadata = RestoreFence.fromMetadata(metadata).interruptLoading().mergeInto(metadata);
+        reconciledOperationId = Math.max(reconciledOperationId, operationId);
+        isPreSplit = false;
+        fence = fence.interruptLoading();
         if (command.acceptsDataLoss()) {
             stager.discardReplacements();
         }
@@ -451,7 +466,7 @@ public final class RangeState {
         producers.markShared();
         RangeState half = new RangeState(
                 createImage(new RangeDescriptor(interval, descriptor.configuration())), store.copyRightHalf(atId));
-        half.metadata = ReconciliationKeys.setPreSplit(half.metadata, true);
+        half.isPreSplit = true;
         return half;
     }
 
@@ -466,8 +481,6 @@ public final class RangeState {
         if (disownsTags) {
             rightHalf.store.setClockMillis(producers.getClockMillis());
             rightHalf.store.disownTags();
-            rightHalf.metadata = ReconciliationKeys.withValue(
-                    rightHalf.metadata, BIRTH_SECONDS_KEY, rightHalf.store.getBirthSeconds());
         }
         streams = streams.clipTo(descriptor.interval());
         return rightHalf;
@@ -482,9 +495,22 @@ public final class RangeState {
                 producers.getProducers(),
                 new ImageMetadata(
                         termHistory.writeTo(streams.writeTo(metadata, imageDescriptor.interval())),
+                        createAttributes(),
                         createTagImage(imageDescriptor),
                         definitions),
                 List.of());
+    }
+
+    private RangeAttributes createAttributes() {
+        return new RangeAttributes(
+                fence,
+                openingClockMillis,
+                reconciledOperationId,
+                isPreSplit,
+                conversionClockMillis,
+                recordExpiry,
+                store.getBirthSeconds(),
+                overflowRecords);
     }
 
     private TagImage createTagImage(RangeDescriptor imageDescriptor) {

@@ -5,11 +5,9 @@ import java.util.Collections;
 import java.util.Map;
 import java.util.TreeMap;
 
-/** What a {@link Command.Reconcile} leaves in the metadata of a range. The keys are stored, so a change needs a migration. */
+/** What a {@link Command.Reconcile} leaves in the metadata of the system range. The key is stored, so a change needs a migration. */
 public final class ReconciliationKeys {
     private static final String VERSION_OFFSET = "recovery/version-offset";
-    private static final String OPERATION_ID = "recovery/operation-id";
-    private static final String PRE_SPLIT = "recovery/pre-split";
 
     /** Covers versions that no node has reported, such as those in delayed messages. */
     private static final long VERSION_MARGIN = 1 << 20;
@@ -19,11 +17,6 @@ public final class ReconciliationKeys {
     /** Returns the version of the system range's metadata at {@code index}. It rises even if the range has lost entries. */
     public static long readMetadataVersion(Map<String, String> metadata, long index) {
         return index + Long.parseLong(metadata.getOrDefault(VERSION_OFFSET, "0"));
-    }
-
-    /** Returns the ID up to which the ranges may disagree on saves, replaces and drops, because one of them lost entries. */
-    public static long readOperationId(Map<String, String> metadata) {
-        return Long.parseLong(metadata.getOrDefault(OPERATION_ID, "0"));
     }
 
     /** Returns the system range's metadata after {@code command}, which is its entry at {@code index} in {@code term}. */
@@ -39,20 +32,7 @@ public final class ReconciliationKeys {
         return withValue(newest, VERSION_OFFSET, version - index);
     }
 
-    static Map<String, String> raiseOperationId(Map<String, String> metadata, long operationId) {
-        return withValue(metadata, OPERATION_ID, Math.max(operationId, readOperationId(metadata)));
-    }
-
-    /** See {@code PreSplitRetainer}. */
-    public static boolean isPreSplit(Map<String, String> metadata) {
-        return metadata.containsKey(PRE_SPLIT);
-    }
-
-    static Map<String, String> setPreSplit(Map<String, String> metadata, boolean isPreSplit) {
-        return withValue(metadata, PRE_SPLIT, isPreSplit ? 1 : 0);
-    }
-
-    static Map<String, String> withValue(Map<String, String> metadata, String key, long value) {
+    private static Map<String, String> withValue(Map<String, String> metadata, String key, long value) {
         Map<String, String> copy = new TreeMap<>(metadata);
         copy.compute(key, (_, _) -> value == 0 ? null : Long.toString(value));
         return Collections.unmodifiableMap(copy);

@@ -11,6 +11,7 @@ import io.orthant.bitmap.storage.KnownUsers;
 import io.orthant.bitmap.storage.RangeStore;
 import io.orthant.bitmap.storage.SuppressionList;
 import io.orthant.server.replica.range.Outcome;
+import io.orthant.server.replica.range.TagRecordExpiry;
 import io.orthant.server.replica.tags.TagChange;
 import io.orthant.server.replica.tags.TagOperation;
 import io.orthant.server.replica.tags.TagStep;

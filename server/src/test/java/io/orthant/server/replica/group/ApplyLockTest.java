@@ -11,6 +11,7 @@ import io.orthant.bitmap.storage.TagKey;
 import io.orthant.raft.Configuration;
 import io.orthant.raft.Identity;
 import io.orthant.server.replica.definitions.Catalog;
+import io.orthant.server.replica.range.RangeAttributes;
 import io.orthant.server.replica.range.RangeDescriptor;
 import io.orthant.server.replica.range.ReadView;
 import io.orthant.server.replica.range.ViewLease;
@@ -145,6 +146,7 @@ class ApplyLockTest {
                 0,
                 store.getVersion(),
                 Map.of(),
+                RangeAttributes.INITIAL,
                 TagVersions.EMPTY,
                 TagOperationRegistry.EMPTY,
                 StreamTable.EMPTY,

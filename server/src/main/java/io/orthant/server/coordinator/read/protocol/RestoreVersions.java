@@ -1,7 +1,6 @@
 package io.orthant.server.coordinator.read.protocol;
 
 import io.orthant.server.replica.range.RestoreFence;
-import java.util.Map;
 
 /**
  * The restore that a result reflects: the restored epoch on which all its ranges agree. Refusing closed ranges is not
@@ -16,8 +15,8 @@ public final class RestoreVersions {
 
     private RestoreVersions() {}
 
-    public static long readVersion(Map<String, String> rangeMetadata) {
-        return RestoreFence.isClosed(rangeMetadata) ? INCOMPLETE : RestoreFence.readRestoredEpoch(rangeMetadata);
+    public static long readVersion(RestoreFence fence) {
+        return fence.isOpen() ? fence.restoredEpoch() : INCOMPLETE;
     }
 
     public static long merge(long first, long second) {

@@ -13,7 +13,6 @@ import io.orthant.server.coordinator.read.protocol.Job;
 import io.orthant.server.coordinator.read.protocol.OperationDigest;
 import io.orthant.server.coordinator.read.repeats.CountHistory;
 import io.orthant.server.replica.range.ReadView;
-import io.orthant.server.replica.range.RestoreFence;
 import io.orthant.server.replica.range.ViewLease;
 import io.orthant.server.replica.tags.TagVersions;
 import java.util.ArrayList;
@@ -156,7 +155,7 @@ final class CompiledJobs {
                             interval,
                             byteCount -> values[offset] += byteCount);
                 case Computation.ReadFence _ -> {
-                    long[] fence = RestoreFence.fromMetadata(view.metadata()).toValues();
+                    long[] fence = view.attributes().fence().toValues();
                     System.arraycopy(fence, 0, values, valueIndex, fence.length);
                 }
                 case Computation.ReadIdleTimes page -> tagNames = readIdleTimes(page, view, values, offset);
@@ -230,7 +229,7 @@ final class CompiledJobs {
                 .streamTags(page.prefix(), page.fromTag())
                 .limit(page.getValueCount())
                 .toList();
-        long openSeconds = (view.clockMillis() - RestoreFence.readOpeningClock(view.metadata())) / 1000;
+        long openSeconds = (view.clockMillis() - view.attributes().openingClockMillis()) / 1000;
         for (int index = 0; index < keys.size(); index++) {
             values[offset + index] =
                     Math.min(openSeconds, view.data().getIdleSeconds(keys.get(index), view.clockMillis()));

@@ -8,9 +8,9 @@ import io.orthant.server.coordinator.read.protocol.RestoreVersions;
 import io.orthant.server.coordinator.read.protocol.VersionLimit;
 import io.orthant.server.replica.range.LocalReplica;
 import io.orthant.server.replica.range.LocalReplicas;
+import io.orthant.server.replica.range.RangeAttributes;
 import io.orthant.server.replica.range.ReadView;
 import io.orthant.server.replica.range.ViewLease;
-import io.orthant.server.replica.state.ReconciliationKeys;
 import io.orthant.server.replica.tags.TagChange;
 import io.orthant.server.replica.tags.TagOperationRegistry;
 import io.orthant.server.runtime.Environment;
@@ -58,7 +58,8 @@ public final class ReplacedVersions {
     private record History(long restoreVersion, long reconciledOperationId) {
         static History of(ReadView view) {
             return new History(
-                    RestoreVersions.readVersion(view.metadata()), ReconciliationKeys.readOperationId(view.metadata()));
+                    RestoreVersions.readVersion(view.attributes().fence()),
+                    view.attributes().reconciledOperationId());
         }
     }
 
@@ -138,6 +139,7 @@ public final class ReplacedVersions {
                 current.leaderTerm(),
                 version.view.data().retain(),
                 current.metadata(),
+                current.attributes(),
                 version.view.tagVersions(),
                 current.tagRegistry(),
                 version.view.streams(),
@@ -186,6 +188,7 @@ public final class ReplacedVersions {
                         0,
                         data,
                         Map.of(),
+                        RangeAttributes.INITIAL,
                         before.tagVersions(),
                         TagOperationRegistry.EMPTY,
                         before.streams(),

@@ -16,6 +16,6 @@ record TagState(long completedId, long forgottenId, List<Long> resolvedIds, long
                 versions.completedId(),
                 versions.forgottenId(),
                 versions.resolvedIds(),
-                RestoreVersions.readVersion(view.metadata()));
+                RestoreVersions.readVersion(view.attributes().fence()));
     }
 }

@@ -18,6 +18,7 @@ import io.orthant.server.coordinator.read.protocol.CostClass;
 import io.orthant.server.coordinator.read.protocol.Evaluation;
 import io.orthant.server.coordinator.read.protocol.Job;
 import io.orthant.server.replica.definitions.Catalog;
+import io.orthant.server.replica.range.RangeAttributes;
 import io.orthant.server.replica.range.ReadView;
 import io.orthant.server.replica.streams.StreamTable;
 import io.orthant.server.replica.tags.TagOperationRegistry;
@@ -86,6 +87,7 @@ class TagRangeSlicingTest {
                 1,
                 version,
                 Map.of(),
+                RangeAttributes.INITIAL,
                 TagVersions.EMPTY,
                 TagOperationRegistry.EMPTY,
                 StreamTable.EMPTY,
