@@ -583,7 +583,8 @@ public final class ReplicaHost implements ReplicaRegistry {
         if (tickCount++ % ReplicaTicks.TICKS_PER_SECOND == 0) {
             tickScheduler.setClusterSize(clusterNodeIds.get().size());
             memory.getDiskSpace().startCheck(environment);
-            Objects.requireNonNull(metrics).update(replicas.values(), getStore(), memory);
+            Objects.requireNonNull(metrics)
+                    .update(replicas.values(), tickScheduler.getActiveReplicas(), getStore(), memory);
         }
     }
 

@@ -31,17 +31,19 @@ final class ReplicaMetrics {
         registry.gauge("orthant.tag.names.limit.bytes", tagNameLimitBytes);
     }
 
-    void update(Collection<Replica> replicas, NodeStore store, MemoryBudget memory) {
+    /** @param activeReplicas those that are not quiescent; the others are settled and have a leader */
+    void update(
+            Collection<Replica> replicas, Collection<Replica> activeReplicas, NodeStore store, MemoryBudget memory) {
         replicaCount.set(replicas.size());
         leaderCount.set(replicas.stream().filter(Replica::isLeader).count());
-        recoveringCount.set(replicas.stream()
+        recoveringCount.set(activeReplicas.stream()
                 .filter(replica -> replica.getRaft().isRecovering())
                 .count());
-        unverifiedCount.set(replicas.stream()
+        unverifiedCount.set(activeReplicas.stream()
                 .filter(replica ->
                         replica.getRaft().isRecovering() && replica.getRaft().getLeaderId() == 0)
                 .count());
-        leaderlessCount.set(replicas.stream()
+        leaderlessCount.set(activeReplicas.stream()
                 .filter(replica -> replica.getRaft().getLeaderId() == 0)
                 .count());
         segmentBytes.set(store.getSegmentFiles().getTotalBytes());

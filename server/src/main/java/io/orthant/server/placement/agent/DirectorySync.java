@@ -51,6 +51,9 @@ public final class DirectorySync {
     /** A report lists every range that the node leads, so larger reports follow each other more slowly. */
     private static final long CHANGE_DELAY_NANOS_PER_RANGE = TimeUnit.MICROSECONDS.toNanos(200);
 
+    /** A node that leads more lists them once a second, which is well within the 3 s for which the controller trusts a list. */
+    private static final int MAX_RANGES_IN_EVERY_REPORT = 500;
+
     /** Outlasts an election, and ends before the creation of a token stops waiting for this node. */
     private static final long MIN_METADATA_VALIDITY_NANOS = TimeUnit.MILLISECONDS.toNanos(2500);
 
@@ -68,6 +71,7 @@ public final class DirectorySync {
     private long unansweredPeriodCount;
     private int controllerNodeCount;
     private int reportedRangeCount;
+    private boolean omitsRanges;
     private boolean isReportScheduled;
     private boolean hasReportedToController;
 
@@ -174,7 +178,7 @@ public final class DirectorySync {
             isReportScheduled = true;
             environment.loop().schedule(CHANGE_DELAY_NANOS + reportedRangeCount * CHANGE_DELAY_NANOS_PER_RANGE, () -> {
                 isReportScheduled = false;
-                sendReport();
+                sendReport(false);
             });
         }
     }
@@ -200,7 +204,9 @@ public final class DirectorySync {
         environment.loop().schedule(environment.random().nextLong(periodNanos * 9 / 10, periodNanos), this::runPeriod);
         if (membership.hasJoined()) {
             unansweredPeriodCount++;
-            sendReport();
+            omitsRanges =
+                    !omitsRanges && reportedRangeCount > MAX_RANGES_IN_EVERY_REPORT && periodNanos == MIN_PERIOD_NANOS;
+            sendReport(omitsRanges);
             if (!isControllerReachable() || isUsingSource()) {
                 puller.pullChanges();
             }
@@ -211,10 +217,10 @@ public final class DirectorySync {
         }
     }
 
-    private void sendReport() {
+    private void sendReport(boolean omitsRanges) {
         if (membership.hasJoined()) {
-            List<RangeReport> ranges = rangeReports.get();
-            reportedRangeCount = ranges.size();
+            List<RangeReport> ranges = omitsRanges ? List.of() : rangeReports.get();
+            reportedRangeCount = omitsRanges ? reportedRangeCount : ranges.size();
             hasReportedToController |= directory.getRoutes().findSystemRoute() != null;
             sendToController(new NodeReport(
                     directory.getSelf(),

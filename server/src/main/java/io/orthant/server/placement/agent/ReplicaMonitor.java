@@ -26,6 +26,11 @@ import java.util.concurrent.TimeUnit;
 public final class ReplicaMonitor {
     private static final long SAMPLE_PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
+    /** A node with more replicas samples them less often, down to every two seconds. */
+    private static final int REPLICAS_PER_SAMPLE_PERIOD = 500;
+
+    private static final int MAX_STRIDE = 4;
+
     /** Invitations and deletions are not urgent. */
     private static final int SAMPLES_PER_SWEEP = 2;
 
@@ -44,15 +49,19 @@ public final class ReplicaMonitor {
     }
 
     public void start() {
-        environment.loop().repeat(SAMPLE_PERIOD_NANOS, () -> {
-            if (replicas.isStarted()) {
-                sampleReplicas();
-                if (++sampleCount % SAMPLES_PER_SWEEP == 0) {
-                    inviteSilentPeers();
-                    removeObsoleteReplicas();
-                }
+        environment.loop().schedule(SAMPLE_PERIOD_NANOS, this::runPeriod);
+    }
+
+    private void runPeriod() {
+        int stride = Math.clamp(replicas.getReplicas().size() / REPLICAS_PER_SAMPLE_PERIOD, 1, MAX_STRIDE);
+        environment.loop().schedule(stride * SAMPLE_PERIOD_NANOS, this::runPeriod);
+        if (replicas.isStarted()) {
+            sampleReplicas();
+            if (++sampleCount % SAMPLES_PER_SWEEP == 0) {
+                inviteSilentPeers();
+                removeObsoleteReplicas();
             }
-        });
+        }
     }
 
     /** Records the replica's descriptor and leader, and the system range's metadata, in the directory. */
