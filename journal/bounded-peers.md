@@ -56,8 +56,6 @@ The count's and the write's frames keep their own matching, and so does `orthant
 
 **By itself it removes 30% of the message work and does not end the collapse:** the probes for leaders took the freed time and the same connections. It is needed at 1,000 nodes, where the broadcast alone would connect all pairs.
 
-RESULT1000
-
 ## Wrong guesses, and what remains
 
 - I first let any node that is pulled from act as a source, in case two member lists disagree on the roles. Without a controller that made half of all nodes sources. It is not needed: nodes that pull from each other end with the same list.
