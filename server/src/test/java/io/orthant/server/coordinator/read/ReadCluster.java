@@ -155,6 +155,13 @@ final class ReadCluster {
         return nodes.get(Integer.parseInt(nodeId.substring(1)) - 1);
     }
 
+    double sumCounter(String name) {
+        return nodes.stream()
+                .mapToDouble(node ->
+                        node.process().getEnvironment().metrics().counter(name).count())
+                .sum();
+    }
+
     String getZone(String nodeId) {
         return zoneCount == 0 ? "" : "z" + Integer.parseInt(nodeId.substring(1)) % zoneCount;
     }

@@ -71,8 +71,8 @@ class RepeatedCountsTest {
             }
             assertCounts(drawNode());
         }
-        assertThat(sumCounter("orthant.read.maintained.counts"))
-                .isGreaterThan(sumCounter("orthant.read.pass.counts") / 3);
+        assertThat(cluster.sumCounter("orthant.read.maintained.counts"))
+                .isGreaterThan(cluster.sumCounter("orthant.read.pass.counts") / 3);
     }
 
     @Test
@@ -186,9 +186,12 @@ class RepeatedCountsTest {
     }
 
     private double countScans(TestNode entry) {
-        double before = sumCounter("orthant.read.pass.counts") - sumCounter("orthant.read.maintained.counts");
+        double before =
+                cluster.sumCounter("orthant.read.pass.counts") - cluster.sumCounter("orthant.read.maintained.counts");
         assertCounts(entry);
-        return sumCounter("orthant.read.pass.counts") - sumCounter("orthant.read.maintained.counts") - before;
+        return cluster.sumCounter("orthant.read.pass.counts")
+                - cluster.sumCounter("orthant.read.maintained.counts")
+                - before;
     }
 
     private long countUsers(TestNode entry, String expression) {
@@ -281,12 +284,5 @@ class RepeatedCountsTest {
 
     private TestNode drawNode() {
         return cluster.nodes.get(random.nextInt(cluster.nodes.size()));
-    }
-
-    private double sumCounter(String name) {
-        return cluster.nodes.stream()
-                .mapToDouble(node ->
-                        node.process().getEnvironment().metrics().counter(name).count())
-                .sum();
     }
 }

@@ -1,0 +1,69 @@
+package io.orthant.server.coordinator.read;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.orthant.server.coordinator.read.fanout.FanOut;
+import io.orthant.server.coordinator.read.protocol.Message;
+import io.orthant.server.coordinator.read.protocol.Request;
+import io.orthant.server.simulated.CostModel;
+import io.orthant.server.simulated.Simulation;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+/** Passes and stored sets serve more counts if a range is evaluated on one of its replicas. */
+class EvaluatorAffinityTest {
+    private static final int RANGE_COUNT = 30;
+    private static final long RANGE_SIZE = 1 << 20;
+    private static final CostModel EQUAL_MACHINES = new CostModel(20_000, 2, 2_000, 300_000, 60_000, 1, 100_000, 1);
+
+    private static final int COUNTS_PER_SECOND = 1_500;
+
+    @Test
+    void busyClusterKeepsEachRangeOnOneReplicaAndSharesItsPasses() {
+        ReadCluster cluster = new ReadCluster(1, 3, FanOut.DEFAULT, true, 0);
+        Simulation simulation = cluster.simulation;
+        cluster.loadOneUserPerRange("a", RANGE_COUNT, RANGE_SIZE, 100L << 20);
+        simulation.runFor(Duration.ofSeconds(30));
+        simulation.setCostModel(EQUAL_MACHINES);
+
+        Map<Long, Map<String, Integer>> jobCountsByRange = new HashMap<>();
+        cluster.nodes.forEach(node -> node.process().getTransport().setMessageFilter(message -> {
+            if (message instanceof Message.Call(long _, long _, Request.Frame frame)) {
+                frame.targets().stream()
+                        .filter(Request.Target::isEvaluator)
+                        .forEach(target -> jobCountsByRange
+                                .computeIfAbsent(target.interval().firstId(), _ -> new HashMap<>())
+                                .merge(node.getNodeId(), frame.jobs().size(), Integer::sum));
+            }
+            return true;
+        }));
+
+        List<CompletableFuture<?>> counts = new ArrayList<>();
+        for (int index = 0; index < 2 * COUNTS_PER_SECOND; index++) {
+            counts.add(cluster.nodes
+                    .get(simulation.getRandom().nextInt(3))
+                    .queries()
+                    .count("a", ReadCluster.EVERYWHERE));
+            simulation.runFor(
+                    Duration.ofNanos((long) (simulation.getRandom().nextExponential() * 1e9 / COUNTS_PER_SECOND)));
+        }
+        counts.forEach(simulation::awaitResult);
+
+        double mainShare = jobCountsByRange.values().stream()
+                .mapToDouble(jobCounts -> (double) Collections.max(jobCounts.values())
+                        / jobCounts.values().stream()
+                                .mapToInt(Integer::intValue)
+                                .sum())
+                .average()
+                .orElseThrow();
+        assertThat(mainShare).isGreaterThan(0.8);
+        assertThat(cluster.sumCounter("orthant.read.pass.counts") / cluster.sumCounter("orthant.read.passes"))
+                .isGreaterThan(30);
+    }
+}
