@@ -261,7 +261,10 @@ public final class FailureDetector {
 
     private void sendProbe(String nodeId, Peer peer, long gapNanos) {
         long now = loop.getNanoTime();
-        if (now - peer.lastProbeNanos < gapNanos) {
+        long unansweredNanos = peer.unansweredSince == NEVER ? 0 : ticker.getObservedNanos() - peer.unansweredSince;
+        // In an overload every peer is late, and probes at a fixed rate would take half of the CPU time.
+        long latenessNanos = Math.min(MAX_PROBE_GAP_NANOS, Math.max(peer.roundTripNanos, unansweredNanos) / 2);
+        if (now - peer.lastProbeNanos < Math.max(gapNanos, latenessNanos)) {
             return;
         }
         peer.lastProbeNanos = now;

@@ -23,6 +23,9 @@ final class DelegateHedgeRule implements HedgeRule {
      */
     private static final long MAX_USUAL_NANOS = MILLISECONDS.toNanos(100);
 
+    /** After the loss of a zone, a query waits for the probe of its root and then for that of an aggregator. */
+    private static final long MIN_USUAL_NANOS = MILLISECONDS.toNanos(20);
+
     /** When the substitute is late too, the cause is usually load, which each further delegate would increase. */
     private static final long SUBSTITUTE_SILENCE_NANOS = MILLISECONDS.toNanos(600);
 
@@ -49,7 +52,7 @@ final class DelegateHedgeRule implements HedgeRule {
         }
         // If most aggregators fail at once, no median comes.
         long usualNanos =
-                timing.hasMedian() ? timing.expectedNanos() : Math.max(timing.typicalNanos(), MIN_TIMEOUT_NANOS);
+                timing.hasMedian() ? timing.expectedNanos() : Math.max(timing.typicalNanos(), MIN_USUAL_NANOS);
         if (!batch.isInBurst() && timing.isProbeDue(Math.min(usualNanos, MAX_USUAL_NANOS))) {
             detector.probeLateNode(nodeId, timing.ageNanos());
         }

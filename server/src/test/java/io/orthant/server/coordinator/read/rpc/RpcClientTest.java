@@ -44,6 +44,26 @@ class RpcClientTest {
     }
 
     @Test
+    void slowNodeGetsFewProbes() {
+        FailureDetector detector =
+                startClient(simulation.addMachine("n1").startProcess()).getDetector();
+        startClient(simulation.addMachine("n2").startProcess());
+        int[] pingCount = {0};
+        simulation.getNetwork().setInterceptor((_, _, message) -> {
+            pingCount[0] += message instanceof FailureDetector.Ping ? 1 : 0;
+            return Duration.ofMillis(400).toNanos();
+        });
+        detector.recordDisconnect("n2");
+
+        for (int index = 0; index < 2_000; index++) {
+            assertThat(detector.isSuspected("n2")).isTrue();
+            simulation.runFor(Duration.ofMillis(2));
+        }
+
+        assertThat(pingCount[0]).isBetween(8, 50);
+    }
+
+    @Test
     void nodeBehindASlowNetworkStaysSuspectedUntilItIsFastAgain() {
         FailureDetector detector =
                 startClient(simulation.addMachine("n1").startProcess()).getDetector();
