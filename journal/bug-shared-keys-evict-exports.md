@@ -1,5 +1,7 @@
 # New, unrelated tags truncate open exports of a wide pattern
 
+A version has no list of its tags any more: [sparse-storage-format.md](sparse-storage-format.md) supersedes this fix.
+
 Found by an independent tester (a model), area `heap fixes`, on real processes: 60,000 tags in 64 ranges, and slow exports of a pattern that matches 4,000,
 with one new tag after each start and then an update of the audience. On 3 nodes with 256 MiB, 10 of 12 exports were truncated, detectably;
 at 003cfac3, or without new tags, none. With an unchanged audience, an evicted export completed in 21 s instead of under 1 s.

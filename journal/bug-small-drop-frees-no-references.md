@@ -1,5 +1,7 @@
 # A small drop freed no tag references
 
+The limit on references is gone: [sparse-storage-format.md](sparse-storage-format.md) supersedes this fix.
+
 **Found by** an independent tester (a model), area `operator`, in [the limit of tags times ranges](bug-tags-times-ranges.md).
 
 **How it showed.** At that limit, a save still got 413 "drop tags" after a drop of 300 tags, also after a restart.

@@ -1,5 +1,7 @@
 # Tags below the limit, times many ranges, kept a node from starting
 
+The limit on references is gone: [sparse-storage-format.md](sparse-storage-format.md) supersedes this fix.
+
 An independent tester (a model), area `memory-fixes`, found it in the new limit on tag names.
 
 ## How it showed

@@ -1,5 +1,7 @@
 # One resident copy of each tag
 
+[sparse-storage-format.md](sparse-storage-format.md) supersedes the entries, tails and keys described here.
+
 ## Problem
 
 Commit 9f7d320 keeps a tag in up to five places: a base file, a delta file, two heap deltas and a cache of their merge. That takes 3.6

@@ -1,7 +1,7 @@
 # The sparse storage format
 
-**This is a design. None of it is built.** [storage.md](../docs/storage.md) and [segments.md](../docs/segments.md) describe the product.
-The figures come from the analyst data generator and from throwaway prototypes, which are not in the repository. [Not measured](#not-measured) lists the rest.
+[storage.md](../docs/storage.md) and [segments.md](../docs/segments.md) describe the product. This entry has the design's options with the figures of throwaway prototypes,
+and from [What was built](#what-was-built) on, those of the product. "Today" means the store before this change.
 
 ## Problem
 
@@ -20,11 +20,11 @@ The [analyst workload](../docs/benchmarking.md#analyst-workload) has a million t
 
 1. A node has one **dictionary** of tag names. Its tag IDs are local, and never reach a file, a log or a message.
 2. A range stores **pages** of 64 tag IDs. A tag that it has takes a 16-byte **slot**, and up to 64 members lie in the page. Other tags take no slot.
-3. A tag exists while some range has an **existence flag** for it, which an add sets and a split does not copy.
-4. Updates edit **in place**, between the passes of counts, in parallel **edit tasks** that own whole pages. They emit the effective changes as an **edit stream**.
-5. **Values** lie in member order beside the members. `assign` uses a derived index from row to tag.
-6. A staged operation has its own **layer** of pages, and names a **scope** of bounded size.
-7. Files, log entries and backups stay self-contained. An upgrade converts nothing at its start.
+3. A range **owns** the tags that it has added to. It may omit another one once that has no member there.
+4. Updates edit **in place**, in parallel tasks that own whole pages. They record the effective changes, for checkpoints and for counts that follow them.
+5. Files, log entries and backups stay self-contained. An upgrade converts nothing.
+
+The sections on applying updates, values, `assign` and staged operations keep the options that were compared at design time. Those parts were built separately, and differ in detail.
 
 ## Method
 
@@ -88,9 +88,6 @@ The budget of one `analyst-local` node with 6.25 billion pairs:
 
 The margin is thin. If the measured RSS misses, take bitsets from 1/32 on: that saves 0.20, and [a similar step](storage-format.md#the-array-threshold) once cost 7% of a count.
 
-**Range size.** `--range-bytes` defaults to 1/64 of the smallest node's memory, between 160 and 512 MiB. A range's size becomes its resident bytes with slots, counting cold tags as loaded.
-Ranges never merge, so an existing cluster gets larger ones only by a backup and a restore.
-
 ## Names
 
 | Option | Verdict |
@@ -103,24 +100,16 @@ Ranges never merge, so an existing cluster gets larger ones only by a backup and
 
 So each replica still resolves the names of its entries. Removing that would gain at most that share, and it runs in parallel.
 
-`TagDictionary` belongs to a node, not to the JVM, so simulated nodes share nothing. It is a few primitive arrays on the heap: 46 MB for the million names, against about 285 today.
+`TagDictionary` belongs to a node, not to the JVM, so simulated nodes share nothing. New names take the lowest free ID, so the tags of one file or one day share pages.
 
-| Array | Content |
-|---|---|
-| Names | Pages of 1 MiB: u8 length minus 1, then the bytes |
-| By ID | u32 offset of the name; i32 reference count |
-| Hash table | u32 hash and u32 ID plus 1, with linear probing, at most half full |
-| Two orders | The IDs by code point for prefixes, and by `TagNames.compareNaturally` for tag ranges. Each has a sorted base and a sorted recent part, merged at 1/16 of the base |
-| Creation log | The IDs created in this *epoch*. A reader sorts in those that the orders lack |
-
-- IDs 0 and 1 are the known and the suppressed users. New names take the lowest free ID, so the tags of one file or one day share pages.
-- Each page, edit batch and running apply holds a reference to its names. Lookups take no lock; creating a name takes one.
-- Within an epoch the dictionary only grows. When an eighth of the names have no reference, or at the limit, a worker builds the next epoch without them. Other IDs stay the same.
-- Names keep their sixth of the heap, now counted exactly. The limit on references disappears, since slots are resident memory.
-
-**Prefixes and tag ranges** are resolved once per node, by two binary searches of 3.4 µs each. The result, a `TagSelection`, is a list of page numbers with 64-bit masks, which a range ANDs with its own.
-A reader first leases its versions and then calls `refreshSelection`. That tests the names created since, or resolves again in a new epoch. A name enters the dictionary before any version has it, and a leased
-version keeps its IDs, so the selection misses no tag and holds no reused ID that the version has. Single names follow the same rule.
+| Question | Design | Built, and why |
+|---|---|---|
+| Storage of names | Packed in pages, 46 MB for a million | One `byte[]` each, about 75 MB. It needs no compaction, and existing comparators read it. The difference is 0.005 bytes per pair |
+| What keeps an ID valid for a writer | A reference for each lookup | One *pin* for a whole batch. A reference per pair would make all decoding threads write the counts of the hot tags. Removal marks unused names, waits for the older pins, and lets newer ones unmark |
+| Sorted orders | A base and a recent part | One array each, and a linear test of up to 2,048 newer names. Merging is a binary search per new name and one copy |
+| Selections | Each reader refreshes its own | The dictionary caches them by matcher, so no caller can forget the refresh |
+| Names of unsaved drops | A reference from the edit stream | The batch holds the name's bytes, so a drop frees its ID at once |
+| `TagKey` | Removed | Kept as a plain name that caches its ID, so plans belong to no node |
 
 ## Pages
 
@@ -130,27 +119,26 @@ are not empty. A fork retains 245 leaves for a million tags, where it retains 31
 | Structure | Layout |
 |---|---|
 | Leaf | 64 times: u64 mask of the page's tags, u64 address of the page |
-| Page | One slot per bit of the mask, at index `bitCount(mask & (bit - 1))`. Then the inline rows in slot order, as sorted u32. The block's length field is the used size; a page grows with 1/32 spare |
-| Slot, bytes 0 to 7 | The handle. Bits 0 to 2 are the encoding, and bit 3 says that the tag has values. `INLINE` has its byte offset in bits 8 to 31 and its count in bits 32 to 47. Others have an address and a tile count, as today |
+| Page | One slot per bit of the mask, at index `bitCount(mask & (bit - 1))`. Then each inline tag's sorted u32 rows, in units of 16 bytes, so that three adds in four move no other tag |
+| Slot, bytes 0 to 7 | The handle. Bits 0 to 3 are the encoding. `INLINE` has its byte offset in bits 8 to 31 and its count in bits 32 to 47. Others have an address and a tile count, as today |
 | Bytes 8 to 11 | i32: the range's clock at the last add, in seconds |
-| Byte 12 | The existence flag, which is set if the byte equals the directory's generation, 1 to 255. A right half takes the next generation, so it copies no page, except to clear the bytes when that wraps |
-| Byte 13 | 1 if a query has read the tag. Any thread may write it |
+| Bytes 12 and 13 | 1 if a query has read the tag; 1 if a cold tag has values |
 | Bytes 14 and 15 | The low bits of the number of the checkpoint that saves the tag's last edit |
 
 | Encoding | Used for | Block |
 |---|---|---|
-| 1 `COLD` | An evicted tag | None, or up to 1,024 unsaved adds and removes in order. More load the tag |
+| 1 `COLD` | An evicted tag | None. The handle has the position of its last edit in a log of the range's cold tags |
 | 2 `INLINE` | Up to 64 members | None. A tag returns to it at a compaction or a replace |
 | 3 `BITSET`, 5 `ROWS`, 6 `RUNS` | As today | As today |
 | 4 `LIST` | As today | u32 start of each tile and of the end, then u16 values |
-| 7 `GAPPED_LIST` | A list of over 1,024 members, from its first edit | u32 starts, ends and limits of the tiles, then u16 values |
+| 7 `GAPPED_LIST` | A list, from the first edit that would move over 512 values, so appends keep it packed | u32 starts, ends and limits of the tiles, then u16 values |
 
 A reader gets the addresses of the starts and of the ends. For a `LIST` the second is the first plus 4, so one kernel reads both; it may not assume that tiles are adjacent.
-Each tile of a gapped list starts with a gap of `count / 16 + 2`. A full tile moves to the block's free end, with a gap of `count / 4 + 4`. When that end, 1/32 of the block, is used up, the block is rewritten.
+Each tile of a gapped list starts with a gap of `count / 32 + 2`. A full tile moves to the block's free end, with a gap of `count / 4 + 4`. When that end, 1/32 of the block, is used up, the block is rewritten.
 Appending new users therefore costs amortized constant time. The unsorted tail of nine rows disappears, since the edit stream needs the search that it avoided.
 
-Only a tag with a block and without unsaved edits is evicted. Inline tags never are; their mean of 61 bytes is about today's entry.
-A run that edits a tag over 32 times merges its edits in one pass, and one that edits over 8 inline tags of a page rebuilds the page once.
+A block of edits for a cold tag was dropped, because a reader that loads the tag would have to free it under other readers. Evicting only tags without unsaved edits was dropped too:
+the largest tags always have some. Such an eviction scans the range's log once. Inline tags are never evicted; their mean of 61 bytes is about today's entry.
 
 ### Cost of an edit
 
@@ -175,22 +163,15 @@ wins only there, and took 0.04 more bytes per pair, or 0.08 with free space. Ope
 | A catalog in the first range | Creating a tag needs two ranges, and a count of an interval would need the first |
 | A tag exists where it has members | It would vanish with its last member, and with it the time that retention needs |
 | Every range keeps every tag that it or its parent had | Today's cost |
-| **Existence flags** | A split creates none, and no write or count needs another range |
+| An existence flag in each slot, which a split does not copy | The design. It needs a flag in the files, a mark in the image while a right half reads its parent's files, and a generation in each directory |
+| **A range owns the tags whose add time is at least its birth time** | The same meaning, in one number of the right half's metadata. A split sets it above every inherited time, and later adds get at least that time |
 
-A range *has* a tag if the slot has the existence flag or a visible member. That depends only on the log. Any other slot holds at most hidden rows; no answer or digest may show it, and a renumbering removes it.
-A tag exists if some range has it, and its idle time is the least among those ranges. Both are today's rules, so `unverified_tags` and the check for unknown tags stay as they are.
+Replicas renumber at different moments, so they differ in the tags that they neither own nor have members of. The first plan was to let that be, since the left half answers for such a tag.
+But the expiry of tag records and the check for an empty restore target both ask whether a range has a tag, and both change replicated state. They, the digest and the drop of idle tags now ask for ownership.
+A split entry of an earlier release sets no birth time, so it keeps its meaning, and nothing needs an upgrade step.
 
-| Event | Effect |
-|---|---|
-| Add, put, increment or assign, also without IDs | Creates the slot, and sets its flag and its time |
-| The last member leaves | A slot with the flag stays as an *empty slot* of 16 bytes. Any other slot goes |
-| Split | The left half keeps its flags, and the right half has none. Both share all blocks until they renumber, as today |
-| Save or replace of named tags | The first range gets a slot with the flag. Other ranges keep a slot only if the result has members there |
-| Replace of a prefix or an interval | Flagged slots of tags that the input lacks stay as empty slots. `--replace-prefix` leaves their time alone, so that retention can drop them |
-| Drop | Removes the slot in every range |
-| `CollectEmptySlots` | A staged operation that gives the first range a flagged slot with the same idle time, and clears the other ranges' flags unless they had an add since its `Open`. The retention enforcer starts it when a range other than the first has over 65,536 empty slots |
-
-So a range pays nothing for a tag that it never had, and at most 1 MiB of slots, apart from a collection's delay, for tags that it has lost.
+What remains: a save or replace gives every range a slot for its target, and a range keeps the slot of an owned tag that has lost all members. Each is 16 bytes, until a drop.
+Each nested split within one second makes add times in its right half up to a second too late, so retention errs toward keeping a tag.
 
 ## Applying updates
 
@@ -323,207 +304,24 @@ A covering scope has a price. Another operation inside it waits, a count inside 
 and runs one replace for each. That adds 0.04 bytes per pair, where staging a fifth of the pairs at once would add 0.43. The check for shrinkage covers the whole prefix, before the first replace.
 A state file holds the inputs' checksums and the committed intervals, which are the progress, and from which a new start continues. On `analyst-local` that is about 11 operations, at 1.4 million pairs/s per node.
 
-## Stored formats
-
-| Format | Next version | Change |
-|---|---|---|
-| Segment file | 4 | Below |
-| Update batch | 2 | New kinds, and a table of users |
-| Log | 5 | `ApplyWrites(writes, elapsedMillis, maxProducerCount)` holds all writes that wait for one range, each with its own producer and outcome. `UpgradeStorage`. The new steps. Scopes and overflows in the range's image |
-| Snapshot | | The image and its files, as today. The receiver resolves the names in its own dictionary |
-| Backup | Range file 3, manifest 4 | Batches of version 2, with `PUT` for a tag with values. An empty slot is an `ADD` without IDs, which a restore sends to the range of the file's first ID. The manifest adds a sum of each tag's values times the hash of its name |
-| Feature version | 2 | Guards all of these |
-
-### Update batch, version 2
-
-Version 1 stays valid. Varints and strings are as in [segments.md](../docs/segments.md); signed numbers are zigzag varints.
-
-| Addition | Encoding |
-|---|---|
-| Kinds 8 `PUT` and 9 `INCREMENT` | Name, IDs, then a string: u8 scale, u8 width, and one value per ID in ID order. The width is fixed, so a cut is a byte copy. A repeated ID starts a new update |
-| Kind 10 `ASSIGN` | The tag's name, the varint length of its prefix, u8 1 if it only removes (the name is then the prefix), IDs |
-| Flag `0x20`: a table of users | After the header, a string with the `IdSet` of all users. Updates then hold indexes into it. Imports and backups of string IDs use it, so a string is logged and looked up once per batch, not once per pair |
-
-### Segment file, version 4
-
-| Part | Content |
-|---|---|
-| Header | `ORSG`, u32 4 |
-| Data | The payloads, in the order of the records |
-| Records | For the live tags and then for each layer, in the byte order of the names |
-| Redo lists | For each layer, the batches since the previous file, as strings |
-| Dictionary of rows, summary | As in version 2. The summary adds the resident bytes, and for each open layer its operation ID, whether it is sealed, and the offsets of its records and redo list. Layers of earlier files that it omits are void |
-| Index | Per layer, for every 128th record: its name, its offset and its payload's offset. Such a record shares no prefix, and has an absolute time |
-| Trailer | As in version 2, so verified reads and the scrub do not change |
-
-| Field of a record | Content |
-|---|---|
-| Name | The length that it shares with the previous name, and the rest |
-| Kind | u8: 0 edits, 1 dropped, 3 bitset, 4 list, 5 rows, 6 runs; plus 32 for a selected target, 64 for values, 128 for the existence flag |
-| Time | Signed difference from the previous record's |
-| Sizes | Member or edit count; tile count for a bitset or a list; bytes of the payload |
-| Payload of members | The resident bytes without gaps. With values: u8 width, u8 scale, the bounds, and the values in member order |
-| Payload of edits | The net edit of each row, ascending: four times the distance from the previous row, plus 0 for an add, 1 for a remove, or 2 for a put, which its millionths follow. A remove and then an add is a put of 1 |
-
-The loader reads the records, allocates each page once, and copies the payloads. It converts one whose encoding is not the resident choice, so the writer uses lists up to a density of 1/16.
-A delta file comes from the edit stream, and its checkpoint holds only the replaced tags. While a right half uses its parent's files, its image says so, and the loader ignores their existence flags. Its first checkpoint is a base file.
-
-| One range of 2^21 users, from the page cache; the extremes of two runs | Today | Prototype |
-|---|---|---|
-| File, bytes per pair | 1.78 | 2.09 with the resident encodings; 1.86 computed with lists up to 1/16 |
-| Load, user CPU, s; the prototype read the larger file | 1.45 to 1.77 | 0.33 to 0.44 |
-| With system time, s | 1.7 to 3.1 | 0.55 to 1.7 |
-
-**Restart.** The 30 ranges of a node take 17 to 51 core-seconds, or 2 to 6 s on 8 cores. Their 12 GB take 24 s from a disk of 500 MB/s, so the disk is the limit.
-A replica therefore votes and appends once the log is read and its files' trailers match. It applies, evaluates and campaigns only after its load. Damage found then is handled like any that the scrub finds.
-
-### Migration
-
-Replicas of a range upgrade at different log indexes, and must still reach one state. So old entries keep their meaning, and the change is an entry itself.
-
-1. A start reads segment versions 2 and 3 into pages. Every tag gets the existence flag, and names that start with `0xFD` go to the layer of their operation, with its masks. Version 1 first passes through today's converter. Logs and backups keep their decoders.
-2. Until a range applies `UpgradeStorage`, it behaves as today: a split copies the flags, the old steps use masks (`MaskedStaging`), checkpoints write version 2 or 3, and digests are the same. So nodes upgrade one at a time.
-3. From feature version 2 on, a leader proposes `UpgradeStorage`. It has no effect while an old operation is staged, and is then repeated. Afterwards an old `Stage` replies `NOT_APPLIED`, and its
-   coordinator starts again with the new steps. New kinds of writes wait for it.
-4. The next checkpoint is a base file of version 4, which needs the free space of one range. `CollectEmptySlots` later removes the empty tags that old splits copied.
-
-The code that proposes old steps goes one release later. The readers and `MaskedStaging` stay, for stored data.
-
 ## Invariants
 
 | | Invariant |
 |---|---|
-| S1 | Members, values, existence flags, their times, layers and redo lists depend only on the log. The digest covers them, and never tag IDs, rows, encodings or indexes |
-| S2 | No tag ID leaves its process. A name keeps its ID while a page, a batch or a run refers to it |
-| S3 | A tag with a visible member has the existence flag in some range, until a drop. A recovery that loses that range may break this, and the tag then exists while it has members |
-| S4 | A leased or retained version never changes, except that a cold tag may be loaded. Only a run that holds the apply lock edits what a version has shown |
+| S1 | Members, values, add times and ownership depend only on the log. No digest covers tag IDs, rows or encodings |
+| S2 | No tag ID leaves its process. A name keeps its ID while a page or a pin refers to it |
+| S3 | Some range owns each existing tag. A recovery that loses that range may break this, and the tag then exists while it has members |
+| S4 | A retained version never changes, except that a cold tag may be loaded |
 | S5 | Each page has one writer at a time, and each tag gets its edits in log order |
-| S6 | Within a row epoch, a version and the later batches give each later version, except for the tags that they mark as replaced |
-| S7 | The files and the unsaved edits of a cold tag reproduce it |
-| S8 | An `AssignIndex` lists exactly the tags of each visible row under its prefix |
-| S9 | Ranges commit a layer only after all have sealed it. A sealed layer gets every later update of its targets |
 
-## Interfaces
+## What was built
 
-The packages are those of the `bitmap` module. Values are millionths. Methods of today's classes stay unless they take a `TagKey`, which becomes `int tagId`.
-
-```java
-// names: thread-safe, one per node
-public interface TagDictionary {
-    int NO_TAG = -1, KNOWN_USERS = 0, SUPPRESSED_USERS = 1;
-    /** Creates missing names, and takes one reference for each result. */
-    void acquireIds(byte[] bytes, int[] offsets, int[] lengths, int count, int[] tagIds);
-    void retainIds(int pageNumber, long mask);
-    void releaseIds(int pageNumber, long mask);
-    int findId(byte[] name);
-    byte[] getName(int tagId);
-    TagSelection selectTags(NameScope scope);
-    TagSelection selectTags(Expression.TagMatcher matcher);
-    /** Call it after leasing the versions to be read. Returns its argument if that is current. */
-    TagSelection refreshSelection(TagSelection selection);
-    PrimitiveIterator.OfInt iterateInNameOrder(byte[] fromName, byte @Nullable [] toName);
-    long getHeapBytes();
-}
-public interface TagSelection { int getPageCount(); int getPageNumber(int index); long getMask(int index); }
-public record NameScope(List<NameInterval> intervals) {}        // sorted, disjoint, at most 64
-public record NameInterval(byte[] fromName, byte @Nullable [] toName) {}   // toName is exclusive
-
-// storage: reading
-public interface TagReader {                                    // a version, one of its layers, or a switched view
-    long getPageMask(int pageNumber);                           // may include slots with only hidden rows
-    boolean hasTag(int tagId);
-    boolean hasExistenceFlag(int tagId);
-    int getAddSeconds(int tagId);
-    boolean openTag(int tagId, TagView view, MemoryAccount account);
-    long findValue(int tagId, int row);                         // Long.MIN_VALUE if the row is no member
-}
-// TagView loses its tail. It reports INLINE as ROWS and GAPPED_LIST as LIST, and gains getEndsAddress(),
-// hasValues(), getValueWidth(), getValueScale(), getValueBounds(), getValueGroupsAddress() and getValueArrayAddress().
-
-// storage: writing, for one layer
-public interface PageWriter {
-    /** Serial. Makes the page's leaf writable. */
-    void preparePage(int pageNumber);
-    /** Applies edits [fromIndex, toIndex), which cover whole pages. Calls for different pages may overlap. */
-    void applyEdits(SortedEdits edits, int fromIndex, int toIndex, int clockSeconds, EditSink sink);
-    /** Moves the source's slots of mask to this layer; a tag of mask that the source lacks is removed. */
-    void moveTags(PageWriter source, int pageNumber, long mask, EditSink sink);
-    void setExistenceFlag(int tagId, boolean hasExistenceFlag, int addSeconds, EditSink sink);
-}
-public record SortedEdits(int[] tagIds, int[] rows, byte[] kinds, long @Nullable [] values) {}  // ADD, REMOVE, PUT, INCREMENT, STAMP
-public interface EditSink {                                     // one per task
-    void beginGroup(int tagId, EditKind kind, boolean hasExistenceFlag, int addSeconds);
-    void appendMember(int row, boolean isAdd);
-    void appendValue(int row, long oldValue, long newValue);
-    void reportOverflow(int editIndex);
-}
-public interface LayerLoader {                                  // all declarations precede all payloads
-    void declareTag(int tagId, TagHeader header);               // the fields of a record
-    void loadPayload(int tagId, ReadableByteChannel payload) throws IOException;
-}
-
-// storage: the edit stream
-public record EditPosition(long rowEpoch, long batchNumber) {}  // RangeVersion.getEditPosition()
-public interface EditStream {
-    /** Returns the groups in (from, to], oldest first, or null if they are gone. A null selection means all tags. */
-    @Nullable EditCursor readEdits(EditPosition from, EditPosition to, int layer, @Nullable TagSelection tags);
-    void markSaved(EditPosition position);
-}
-public interface EditCursor extends AutoCloseable {
-    boolean nextGroup(); int getTagId(); EditKind getKind(); boolean hasExistenceFlag(); int getAddSeconds(); int getEditCount(); long getEditsAddress();
-}
-
-// storage: methods of RangeStore. The server owns the threads and the apply lock.
-DecodedBatch decodeBatch(UpdateBatch batch);                    // any thread, between runs
-ApplyRun beginRun(boolean isInPlace);
-public interface ApplyRun {
-    void appendBatch(DecodedBatch batch, int layer, long clockMillis);
-    List<Runnable> createEditTasks(int maxTaskCount);
-    List<BatchResult> finishRun();                              // after all tasks; publishes the version
-}
-public record BatchResult(long changedUserCount, long skippedPairCount, @Nullable UpdateBatch overflowedPairs) {}
-public interface StagedLayers {
-    int openLayer(long operationId, NameScope scope, LayerKind kind);
-    void selectTargets(long operationId, List<String> names);
-    LayerSizes sealLayer(long operationId, long maxIdleSeconds);
-    void switchLayer(long operationId);
-    void discardLayer(long operationId);
-}
-```
-
-A run ends where the range's clock enters another second, so that a tag's time does not depend on where a replica cuts its runs.
-
-## Order of work
-
-**Step 0** belongs to package A and comes first. It adds the interfaces, replaces `TagKey` by `int` in signatures, and implements `TagDictionary`, `TagReader` and `PageWriter` on today's classes.
-It also moves `RangeStore.Loader` and the staging and apply methods of `RangeStore` into files of their own. Meanwhile the others start with their first item, which needs only new files or files that step 0 leaves alone.
-Afterwards each file has one owner. The feature version stays 1 until all five are done; tests raise it.
-
-| Package | Work, in order | Files | Done when |
-|---|---|---|---|
-| A. Names and values | Step 0. The dictionary and selections. Value kernels, comparisons and `SUM`. The user lookup | New `bitmap.names` and `bitmap.values`. `TagKey`, `SortedKeys`, `KeySlice` and `TagNameUsage` go. `bitmap.expression`; `bitmap.evaluation` except B's; `CompiledJobs`, `OperandCheck`, `NearMatches`, `TagBudget`, `TagClaim`, `BackgroundMeasurement` | A million names take under 60 MB. Selections equal a model through creations, drops and epochs, on real threads |
-| B. Pages | Pages and gapped lists against a model. The directory, existence flags and splits. Eviction and defragmentation. Editing value blocks | New `Slots`, `Pages`, `GappedLists`, `ValueBlocks`. `Entries` goes. `TagDirectory`, `Blocks`, `BlockCodec`, `TagEditor`, `TagWriter`, `TagView`, `EditPrefetcher`, `EvictionClock`, `HeapFootprint`, `RangeContent`, `RangeVersion`, `RangeStore`; `bitmap.memory`, `bitmap.kernel`; the readers of lists and tails: `evaluation.Operand`, `Union`, `StreamScan`, `ProbeScan`, `ListMerger`, `Addition`, `Breakdown` | 2.2 bytes per pair at 2^21. No byte leaks. Reference counts are no slower |
-| C. Applying | The apply lock, measured on today's store. Batch version 2 and `ApplyWrites`. Runs and edit tasks. The edit stream. `assign` | New `ApplyLock`, `ApplyRun`, `EditStream`, `AssignIndex`. `UpdateRunner` and `EditLog` go. `bitmap.ids`, `BatchMapper`, `BatchWriter`, `NewUsers`, `Applier`, `ViewPublisher`, `ViewWaiters`, `Proposer`, `Command`, `Operation`, `RangeState`, `ProducerTable`, `StreamTable`, `RowLimit`, `DeltaBudget`, `RangeTask`, `LogFormat` | 5 million pairs/s on 8 cores. Digests are equal for any cut into runs and tasks. S6 and S8 hold against a model |
-| D. Files | Fixtures from the last release, with a staged replace. Version 4. Deltas from the stream. Voting before the load. Backups, the migration, and the range size | `bitmap.segment`, `Renumbering`, `Checkpoint`, `EditSequence`, `StoredTag`, `TagSource`, the loader; `Checkpointer`, `CheckpointJob`, `CompactionPolicy`, `SegmentFiles`, `StoreLoader`, `ReplicaLoader`, `Replica`, `RangeImage`, `Release`, `SplitPolicy`, `ImportGrid`, `server.backup` | Every fixture opens whole, also if killed midway, and with replicas at different indexes. Each flipped byte is detected. The restart targets hold |
-| E. Staged operations | `StagedCommitModel` with `Seal`, selections, increments and `CollectEmptySlots`. Scopes. Layers and redo lists. `--replace-prefix`. `CollectEmptySlots` | New `StagedLayers`, `RedoList`, `MaskedStaging`. `StagedTags` and `RecordMaps` go. `TagSwitch`, `TagStager`, `TagImage`, `TagRecordExpiry`, `replica.tags`, `coordinator.tags`, `coordinator.retention`, `TagLockQueue`, `PendingTagRecords`, `DigestBuilder`, `TagReplacer`, `cli.importing` | The model has no violation. `DropCostTest`, `RecordMapsTest` and `TagLimitTest` have no expected failure. The refresh takes 15 minutes |
-
-A's value kernels need B's value blocks only for their final test. D's deltas need C's stream, and `EditLog` stays until then. E's layers need B's directory. Nothing else waits.
-The API, the clients, imports of values, reports and stored results follow on these interfaces. Heartbeats of idle replicas and the event loop's codec are independent of the format.
-
-## Not measured
-
-In the order of their risk:
-
-1. **The apply lock beside real counts.** It adds a run, and at worst 20 ms, to a count's wait. If the reference p99 rises, shorten the wait when few counts are queued.
-2. **Real parallelism.** The tasks ran one after another, without the sort by tag, the allocator's lock or cache traffic between cores. No figure includes HTTP, Raft or the log.
-3. **The protocol changes** are argued, not model-checked. That includes voting before the load, which needs the simulator's disk faults.
-4. **RSS.** No process of this design exists. The budget has a margin of 2%.
-5. Counts on gapped lists, a fork's copies of the larger pages, bulk loads into pages, a switch of 100,000 tags, and moving a full tile. The prototype rewrote the whole list instead.
-6. Values wider than a byte or on lists, and RoaringBitmap's bit-sliced index, whose artifact `bsi` was not available at version 2.0.0. A put is below three mean adds, but near three adds to a bitset.
-7. Hashed and string IDs, the table of users, rows with several tags in an `AssignIndex`, and a cold disk. Names without common prefixes cost their length in each file: 0.17 bytes per pair for UUIDs.
+RESULTS
 
 ## Wrong guesses
 
+- That a fast start needs a new file layout. The prototype loaded a range in 0.4 s, against 1.5 s. But on eight threads the allocator's lock mattered more than decoding.
+- That the heap's default would suffice for the memory target. The range size matters as much, and an import rounds it down to a power of two.
 - That empty tags cause the memory on this data. At today's range size they are 0.11 of 3.34 bytes per pair. The heap is the largest avoidable part.
 - That pages would make edits much faster. They gain 19 to 39%, all of it from the gaps; without those they lose. Not copying is worth a factor of 7 to 9.
 - That values should be bit slices. At a density of 2% they take 29 times the memory.
