@@ -24,7 +24,7 @@ The [analyst workload](../docs/benchmarking.md#analyst-workload) has a million t
 4. Updates edit **in place**, in parallel tasks that own whole pages. They record the effective changes, for checkpoints and for counts that follow them.
 5. Files, log entries and backups stay self-contained. An upgrade converts nothing.
 
-The sections on applying updates, values, `assign` and staged operations keep the options that were compared at design time. Those parts were built separately, and differ in detail.
+The sections on applying updates, values, `assign` and staged operations keep the options that were compared at design time. Those parts were built separately, and differ in detail. [values.md](values.md) supersedes the section on values.
 
 ## Method
 
@@ -316,7 +316,65 @@ A state file holds the inputs' checksums and the committed intervals, which are 
 
 ## What was built
 
-RESULTS
+Other work kept the machine's load average between 15 and 100, so times are rough, and sizes are exact. Where no range of values is given, there was one run.
+
+### One range
+
+`StorageBenchmark`, 2^21 analyst users, 211 million pairs. The old and the new store ran at the same time. Both applied batches one by one, before runs existed.
+
+| | Before | Pages |
+|---|---|---|
+| Bytes per pair after the import; after a start | 2.43; 2.40 | 2.23; 2.19 |
+| Import, s of CPU | 17.0 | 12.3 |
+| Base file; delta file of 2 million updates, s | 2.9 to 3.6; 0.5 to 0.6 | 2.3 to 2.4; 0.35 to 0.5 |
+| Start, s | 3.7 to 6.4 | 3.0 to 4.4 |
+| An update without gaps and without prefetching, ns | 820 to 1,020 | 1,100 to 1,340 |
+| Unsaved edits after the import, MB | 8 | 193 |
+
+The last row is a cost: the old log skipped all edits of a tag that would be saved whole, and the new one records every effective edit of an update with up to 32 rows.
+An import therefore has more checkpoints. At 2^20 users, the import took 2.41 bytes per pair. Two million updates of such a range added 0.09, mostly gaps.
+
+### Ten times the tags, and the ranges
+
+One node; each tag has one member. The tags were imported into one range, which was then split, and the node was restarted after its compactions.
+
+| Tags, ranges | Resident MB after the compactions; after the restart | Names, MB | Load, s |
+|---|---|---|---|
+| 60,000, 12 | 4.9; 3.1 | 5.1 | 1.5 |
+| 600,000, 12 | 49; 30 | 52 | 2.2 |
+| 600,000, 119 | 67; 51 | 52 | 3.1 |
+
+The old store had taken 4.5 GB and 104 s for 600,000 tags in 119 ranges. The last row exceeds the second because a range's tags lie 119 IDs apart, so each has a page of its own.
+
+### A whole node
+
+The default heap became a sixteenth of the memory, and at least 2 GiB. On the full `analyst-local`, three nodes with such heaps and 36 ranges on an idle machine of 32 cores had
+**2.81 to 2.96 bytes of RSS per pair and replica** in three runs, of which the tags were 2.36 to 2.53. No answer was wrong. The load ran at 18.4 million pairs/s, and a restart to readiness took about 45 s.
+With ranges of 2^20 users, one node's tags took 2.42 to 2.55 with their free space, and once 2.93 a minute after a load. That size would miss the target.
+
+### Files
+
+The design's layout, with resident encodings and separate records, was not built. Version 4 is version 2 with values and an optional field for runs, so files stay at 1.8 bytes per pair and need no conversion.
+The profile of a start was flat except for the allocator. One node with 15 ranges of 2^20 users, on 8 quiet cores:
+
+| Change | Load, s |
+|---|---|
+| Pages that grow by 1/32, about 70 allocations each | 15.4, with a profiler |
+| Pages that first double; regions in a sorted array instead of a tree; overlapping name lookups | 11.5 to 11.9; 12.6 with a profiler |
+| Tags in groups of 1,024, and one allocation per page and group | 8.7 to 9.2; 9.5 with a profiler |
+
+A node still votes only after its load. At that rate, the 11 GB of files of an `analyst-local` node take up to 35 s, against a target of 20 s. Voting earlier changes the handling of damage, and was not tried.
+
+A delta file is written from the edit log. Its writer takes the add times and the tags that it saves whole, and then releases the version, so updates copy little meanwhile.
+Base files and digests still hold a whole version. A digest of 2^20 users took 2.5 s, and each node computed three a minute, so comparisons now pause in proportion to the range's size.
+
+Ranges still split by the size of their files. Resident bytes are 1.25 times that on this data, and a slot of an empty tag is about three times its record, so a second measure would change little.
+
+### Not measured
+
+- The gain of gapped lists and of the search around the estimated index, each by itself in the product. The one comparison was within its noise.
+- Reference counts on pages with the old evaluator, since the evaluator changed at the same time.
+- A cold disk, and hashed or string IDs.
 
 ## Wrong guesses
 

@@ -32,8 +32,12 @@ public final class IntegrityChecker {
     private static final long SCRUB_NANOS_PER_BYTE = 64;
 
     private static final long MIN_SCRUB_PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
-    /** A digest decodes a whole range, so each node starts one comparison in this period. */
+    /** A digest decodes a whole range, so each node starts at most one comparison in this period. */
     private static final long COMPARISON_PERIOD_NANOS = TimeUnit.SECONDS.toNanos(60);
+
+    /** 2 MB/s. A digest takes about 12 ns per byte of files on every replica, and updates copy what they edit meanwhile. */
+    private static final long COMPARISON_NANOS_PER_BYTE = 512;
+
     /** More would only queue up when a follower catches up over several comparisons. */
     private static final int MAX_RUNNING_DIGEST_COUNT = 2;
 
@@ -44,6 +48,7 @@ public final class IntegrityChecker {
     private final Map<Long, Comparison> comparisons = new HashMap<>();
     private int runningDigestCount;
     private long comparedRangeId;
+    private long remainingPausePeriods;
 
     public IntegrityChecker(ReplicaRegistry host, Environment environment) {
         this.host = host;
@@ -122,6 +127,10 @@ public final class IntegrityChecker {
 
     private void startComparison() {
         comparisons.keySet().removeIf(rangeId -> host.findReplica(rangeId) == null);
+        if (remainingPausePeriods > 0) {
+            remainingPausePeriods--;
+            return;
+        }
         host.getReplicas().stream()
                 .filter(replica -> replica.isLeader()
                         && replica.getRangeId() != RangeDescriptor.SYSTEM_RANGE_ID
@@ -129,6 +138,9 @@ public final class IntegrityChecker {
                 .min(Comparator.comparing(replica -> replica.getRangeId() <= comparedRangeId))
                 .ifPresent(replica -> {
                     comparedRangeId = replica.getRangeId();
+                    remainingPausePeriods = replica.getApplier().getSummary().fileBytes()
+                            * COMPARISON_NANOS_PER_BYTE
+                            / COMPARISON_PERIOD_NANOS;
                     replica.proposeDigestComparison();
                 });
     }
