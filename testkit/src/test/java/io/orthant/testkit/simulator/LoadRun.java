@@ -35,6 +35,7 @@ final class LoadRun {
     private final RandomGenerator random;
     private final int rangeCount;
     private List<SimulatedNode> entryNodes;
+    private int pairsPerUpdate;
     private int competingCountsPerSecond;
 
     LoadRun(long seed, int nodeCount) {
@@ -43,6 +44,7 @@ final class LoadRun {
 
     LoadRun(long seed, int nodeCount, int rangeCount) {
         this.rangeCount = rangeCount;
+        pairsPerUpdate = PAIRS_PER_UPDATE_AND_RANGE * rangeCount;
         cluster = new SimulatedCluster(
                 seed,
                 new SimulatedCluster.Settings(nodeCount, 2L << 30, PlacementOptions.DEFAULT_RANGE_BYTES, true, false),
@@ -71,6 +73,10 @@ final class LoadRun {
     /** Sends no further requests through {@code nodes}. */
     void excludeEntryNodes(List<SimulatedNode> nodes) {
         entryNodes = entryNodes.stream().filter(node -> !nodes.contains(node)).toList();
+    }
+
+    void setPairsPerUpdate(int pairCount) {
+        pairsPerUpdate = pairCount;
     }
 
     /** Adds counts from a second client to later measurements. */
@@ -131,8 +137,7 @@ final class LoadRun {
     void sendUpdate(Function<Trace, SimulatedNode.Callback<Object>> callbackFactory) {
         SimulatedNode node = entryNodes.get(random.nextInt(entryNodes.size()));
         Trace trace = startTrace(node);
-        UpdateBatch batch = createBatch(
-                "b", random.longs((long) PAIRS_PER_UPDATE_AND_RANGE * rangeCount, 0, rangeCount * RANGE_SIZE));
+        UpdateBatch batch = createBatch("b", random.longs(pairsPerUpdate, 0, rangeCount * RANGE_SIZE));
         node.sendRequest(
                 "update",
                 TIMEOUT,

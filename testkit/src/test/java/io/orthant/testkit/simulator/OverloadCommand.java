@@ -33,7 +33,7 @@ final class OverloadCommand implements Runnable {
             arity = "1..*",
             paramLabel = "SECONDS:COUNTS:UPDATES",
             converter = PhaseConverter.class,
-            description = "The phases, with their requests per second. An update has four pairs per range.")
+            description = "The phases, with their requests per second.")
     private List<Phase> phases = List.of();
 
     @Option(names = "--nodes", description = "The size of the cluster.")
@@ -57,6 +57,9 @@ final class OverloadCommand implements Runnable {
     @Option(names = "--cold-slowdown", description = "Multiplies the cost of a node's first messages of each type.")
     private double coldSlowdown = MessageCostMeter.Costs.DEFAULT.coldSlowdown();
 
+    @Option(names = "--pairs", description = "The pairs per update, or 0 for four per range.")
+    private int pairsPerUpdate;
+
     @Option(names = "--window", description = "The seconds per row.")
     private int windowSeconds = 5;
 
@@ -67,6 +70,9 @@ final class OverloadCommand implements Runnable {
     public void run() {
         MessageCostMeter.Costs costs = new MessageCostMeter.Costs(byteNanos, connectionNanos, coldSlowdown);
         OverloadRun run = new OverloadRun(seed, nodeCount, nodesPerHost, coresPerNode, costs);
+        if (pairsPerUpdate > 0) {
+            run.setPairsPerUpdate(pairsPerUpdate);
+        }
         System.out.println(OverloadRun.HEADER);
         for (Phase phase : phases) {
             for (int second = 0; second < phase.seconds; second += windowSeconds) {

@@ -106,6 +106,10 @@ final class OverloadRun {
         var _ = messages.drainUsage((double) IDLE_DURATION.toSeconds());
     }
 
+    void setPairsPerUpdate(int pairCount) {
+        load.setPairsPerUpdate(pairCount);
+    }
+
     MessageCostMeter getMessages() {
         return messages;
     }

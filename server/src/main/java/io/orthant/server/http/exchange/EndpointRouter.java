@@ -5,6 +5,7 @@ import io.netty.channel.Channel;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import io.orthant.bitmap.expression.TagNames;
 import io.orthant.client.ErrorCode;
@@ -25,7 +26,6 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.LongConsumer;
 import java.util.function.LongFunction;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
@@ -128,6 +128,9 @@ public final class EndpointRouter {
                 throw Parameters.createError(
                         endpoint.getName() + " takes its parameters in the JSON body, not in the query string");
             }
+            if (HttpUtil.getContentLength(head, 0L) > Request.SMALL_REQUEST_BYTES) {
+                endpoint.handler().checkCapacity(0);
+            }
         } else if (endpoint.input() != Endpoint.Input.NONE) {
             request.setParameters(Parameters.parseQuery(decodeQuery(uri), endpoint.fields()));
         }
@@ -175,20 +178,19 @@ public final class EndpointRouter {
                     ? parsingExecutors.apply(request.getClientId())
                     : Runnable::run;
         }
-        LongConsumer capacityCheck =
-                body.readableBytes() > Request.SMALL_REQUEST_BYTES ? endpoint.handler()::checkCapacity : _ -> {};
         return accessControl
                 .awaitFreshness(endpoint)
                 .thenApplyAsync(
                         _ -> {
                             accessControl.checkNotRevoked(request);
-                            capacityCheck.accept(0);
                             return System.nanoTime();
                         },
                         request.getConnectionExecutor())
                 .thenApplyAsync(
                         queuedNanos -> {
-                            capacityCheck.accept(System.nanoTime() - queuedNanos);
+                            if (body.readableBytes() > Request.SMALL_REQUEST_BYTES) {
+                                endpoint.handler().checkCapacity(System.nanoTime() - queuedNanos);
+                            }
                             return accessControl.guardResult(request, endpoint, runHandler(request, endpoint, body));
                         },
                         executor)

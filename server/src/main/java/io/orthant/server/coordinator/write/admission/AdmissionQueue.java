@@ -68,7 +68,12 @@ final class AdmissionQueue {
         private @Nullable List<IdInterval> intervals;
         private List<IdInterval> lateIntervals = List.of();
         private Grant grant = new Grant(0, 0);
-        private long stateStartNanos;
+
+        /** The time so far in {@link #waiting} and in {@link #blocked}, up to the last check. */
+        private long waitingNanos;
+
+        private long blockedNanos;
+        private long checkNanos = arrivalNanos;
         private long startNanos;
         private boolean hasStartedIdle;
 
@@ -138,7 +143,6 @@ final class AdmissionQueue {
                 state.cost -= cost;
             }
             state = nextState;
-            stateStartNanos = readClock();
             if (state != null) {
                 state.members.add(this);
                 state.cost += cost;
@@ -169,7 +173,7 @@ final class AdmissionQueue {
     private long lastReadNanos;
     private long pausedNanos;
 
-    /** Until then, a request has recently bypassed the window, so others may too. */
+    /** Until then, a request has recently bypassed the window and met no queue, so the overload is limited to some ranges. */
     private long bypassEndNanos;
 
     private volatile boolean isFull;
@@ -212,7 +216,6 @@ final class AdmissionQueue {
         } else if (waiting.members.isEmpty() && hasRoom()) {
             startTicket(ticket, running);
         } else if (canBypass(ticket)) {
-            bypassEndNanos = readClock() + OVERLOAD_NANOS;
             startTicket(ticket, bypassing);
         } else if (isQueueFull()) {
             refuseExcess(ticket, waiting);
@@ -237,11 +240,14 @@ final class AdmissionQueue {
     /** In one round trip, the window doubles if there is no queue delay, and shrinks by the factor that would remove an excess. */
     private void adjustWindow(Ticket ticket, boolean hasSucceeded) {
         long latencyNanos = readClock() - ticket.startNanos;
+        if (bypassing.equals(ticket.state) && latencyNanos < idleLatencyNanos + TARGET_DELAY_NANOS / 2) {
+            bypassEndNanos = readClock() + OVERLOAD_NANOS;
+        }
         long sampleNanos = Math.min(latencyNanos, MAX_IDLE_LATENCY_NANOS);
         if (hasSucceeded && (ticket.hasStartedIdle || sampleNanos < idleLatencyNanos)) {
             idleLatencyNanos += (sampleNanos - idleLatencyNanos) / LATENCY_SAMPLE_DIVISOR;
         }
-        long recentNanos = Math.min(latencyNanos, PeerMonitor.LONG_SILENCE_NANOS);
+        long recentNanos = hasSucceeded ? Math.min(latencyNanos, PeerMonitor.LONG_SILENCE_NANOS) : recentLatencyNanos;
         recentLatencyNanos =
                 Math.max(recentNanos, recentLatencyNanos + (recentNanos - recentLatencyNanos) / LATENCY_SAMPLE_DIVISOR);
         double excessNanos = (double) (Math.max(0, latencyNanos - idleLatencyNanos) - TARGET_DELAY_NANOS);
@@ -258,7 +264,10 @@ final class AdmissionQueue {
     }
 
     private boolean hasRoom() {
-        return running.members.size() < minWindowCount.getAsInt() || running.cost < windowCost;
+        // If the latest success was slow too, the late requests suffer from the load, and not from their ranges.
+        boolean countsLate = recentLatencyNanos >= PeerMonitor.LONG_SILENCE_NANOS;
+        return running.members.size() + (countsLate ? late.members.size() : 0) < minWindowCount.getAsInt()
+                || running.cost + (countsLate ? late.cost : 0) < windowCost;
     }
 
     private boolean isOverloaded(Tickets queue) {
@@ -367,6 +376,9 @@ final class AdmissionQueue {
 
     private void checkTicket(Ticket ticket, Tickets state, long now) {
         long ageNanos = now - ticket.arrivalNanos;
+        ticket.waitingNanos += state.equals(waiting) ? now - ticket.checkNanos : 0;
+        ticket.blockedNanos += state.equals(blocked) ? now - ticket.checkNanos : 0;
+        ticket.checkNanos = now;
         if (ticket.isStarted()) {
             // The entry node may have failed, or its messages may be lost.
             if (ageNanos > ticket.timeoutNanos) {
@@ -374,7 +386,7 @@ final class AdmissionQueue {
             } else if (!state.equals(late) && now - ticket.startNanos > ticket.grant.lateNanos() + TARGET_DELAY_NANOS) {
                 ticket.moveTo(late);
             }
-        } else if (now - ticket.stateStartNanos > MAX_WAIT_NANOS) {
+        } else if ((state.equals(blocked) ? ticket.blockedNanos : ticket.waitingNanos) > MAX_WAIT_NANOS) {
             refuseExcess(ticket, state);
         } else if (ageNanos > getMaxWaitNanos(ticket.timeoutNanos)
                 || (isOverloaded(state) && ageNanos > TARGET_DELAY_NANOS)) {

@@ -30,8 +30,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Chooses the {@link AdmissionQueue} of an update. Normally that is the entry node's own. But each of 1,000 entry nodes sees one
- * request in seconds, which tells it nothing about the load. So in a cluster with relays, the updates that reach most of them share
- * the queue of one node, the <em>arbiter</em>. It holds no state that an outcome depends on: while it is silent, each entry node
+ * request in seconds, which tells it nothing about the load. So in a cluster with relays, many entry nodes share
+ * the queue of an <em>arbiter</em>. It holds no state that an outcome depends on: while it is silent, each entry node
  * uses its own queue. Only the event loop may call it.
  */
 public final class UpdateAdmission {
@@ -137,10 +137,11 @@ public final class UpdateAdmission {
             });
             return;
         }
-        String arbiterNodeId = relays.findArbiter();
-        // The arbiter then gets no more requests than a relay. Narrower ones are cheap, so an overload shows at each
-        // entry node.
-        if (arbiterNodeId == null || request.getFootprint().rangeCount() < relays.getCellCount()) {
+        String arbiterNodeId = relays.hasRelays()
+                ? relays.findArbiter(
+                        environment.nodeId(), request.getFootprint().rangeCount())
+                : null;
+        if (arbiterNodeId == null) {
             request.submitLocally();
         } else if (peers.isSilent(arbiterNodeId, ARBITER_SILENCE_NANOS)) {
             peers.pingNode(arbiterNodeId, 0);

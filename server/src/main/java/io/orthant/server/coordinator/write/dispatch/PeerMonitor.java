@@ -23,6 +23,8 @@ public final class PeerMonitor {
     /** The age of a request at which its node is pinged about once per {@link #SHORT_SILENCE_NANOS}. */
     static final long MIN_PING_AGE_NANOS = MILLISECONDS.toNanos(240);
 
+    private static final long BACKLOG_NANOS = MILLISECONDS.toNanos(200);
+
     private final EventLoop loop;
     private final FailureDetector detector;
     private long lastPingNanos;
@@ -56,6 +58,11 @@ public final class PeerMonitor {
 
     public boolean isSilent(String nodeId, long durationNanos) {
         return detector.isSilent(nodeId, durationNanos);
+    }
+
+    /** Returns whether even a ping waits long at the node, so that all its ranges are late. */
+    boolean isBacklogged(String nodeId) {
+        return detector.isProbeOverdue(nodeId, BACKLOG_NANOS);
     }
 
     boolean isDisconnected(String nodeId) {

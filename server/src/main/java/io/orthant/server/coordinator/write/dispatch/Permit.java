@@ -4,6 +4,7 @@ import io.orthant.bitmap.IdInterval;
 import io.orthant.server.coordinator.write.protocol.WriteMessages.Completion;
 import io.orthant.server.coordinator.write.protocol.WriteMessages.Grant;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 
 /** What an admitted request knows of the load, and how it reports its progress. Only the event loop may call it. */
@@ -15,12 +16,17 @@ public interface Permit {
 
     void release(Completion completion);
 
-    /** Replaces each run of adjacent intervals by one. {@code intervals} are ascending. */
+    /** Replaces each run of adjacent or overlapping intervals by one, in ascending order. */
     static List<IdInterval> joinIntervals(List<IdInterval> intervals) {
         List<IdInterval> joined = new ArrayList<>();
-        for (IdInterval interval : intervals) {
-            boolean isAdjacent = !joined.isEmpty() && joined.getLast().lastId() + 1 == interval.firstId();
-            joined.add(isAdjacent ? new IdInterval(joined.removeLast().firstId(), interval.lastId()) : interval);
+        for (IdInterval interval : intervals.stream()
+                .sorted(Comparator.comparingLong(IdInterval::firstId))
+                .toList()) {
+            if (joined.isEmpty() || joined.getLast().lastId() < interval.firstId() - 1) {
+                joined.add(interval);
+            } else if (joined.getLast().lastId() < interval.lastId()) {
+                joined.add(new IdInterval(joined.removeLast().firstId(), interval.lastId()));
+            }
         }
         return joined;
     }

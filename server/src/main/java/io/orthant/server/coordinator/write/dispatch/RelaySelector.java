@@ -50,22 +50,22 @@ public final class RelaySelector {
         cells = createCells();
     }
 
-    /** Returns the node that admits wide updates, which has no other role in a healthy cluster, or null if the cluster uses no relays. */
-    public @Nullable String findArbiter() {
-        return !hasRelays()
-                ? null
-                : candidatesByCellIndex.getLast().reversed().stream()
-                        .filter(eligibility::isEligible)
-                        .findFirst()
-                        .orElse(null);
+    /**
+     * Returns the node that admits an update of {@code rangeCount} ranges, or null. It has no other role in a healthy cluster. The updates
+     * that reach most relays share one, and the others use that of their entry node's cell, so no arbiter gets more requests than a relay.
+     */
+    public @Nullable String findArbiter(String entryNodeId, int rangeCount) {
+        int cellIndex = rangeCount < candidatesByCellIndex.size()
+                ? cells.getCellIndex(entryNodeId)
+                : candidatesByCellIndex.size() - 1;
+        return candidatesByCellIndex.get(cellIndex).reversed().stream()
+                .filter(eligibility::isEligible)
+                .findFirst()
+                .orElse(null);
     }
 
-    public int getCellCount() {
-        return candidatesByCellIndex.size();
-    }
-
-    /** Returns whether the cluster is large enough for relays. Precedes {@link #selectRelay}. */
-    boolean hasRelays() {
+    /** Returns whether the cluster is large enough for relays. Precedes {@link #selectRelay} and {@link #findArbiter}. */
+    public boolean hasRelays() {
         if (view.getNodes().size() < minimumNodeCount) {
             return false;
         }
@@ -83,7 +83,7 @@ public final class RelaySelector {
     @Nullable
     String selectRelay(Route route, WritePart part) {
         int rank = 0;
-        for (String candidate : candidatesByCellIndex.get(cells.getCellIndex(route.getPreferredNodeId()))) {
+        for (String candidate : candidatesByCellIndex.get(getCellIndex(route))) {
             if (rank < CellRole.OWN_CANDIDATE_COUNT && eligibility.isEligible(candidate)) {
                 // A substitute that is late too points to load, which each further relay would increase.
                 if (peers.isSilent(
@@ -98,11 +98,15 @@ public final class RelaySelector {
         return null;
     }
 
+    int getCellIndex(Route route) {
+        return cells.getCellIndex(route.getPreferredNodeId());
+    }
+
     /** Returns whether this node may send parts to the leaders in the cell of {@code route} itself. */
     boolean tryBypassRelays(Route route) {
         long now = loop.getNanoTime();
         bypassNanosByCellIndex.values().removeIf(bypassNanos -> now - bypassNanos > BYPASS_NANOS);
-        int cellIndex = cells.getCellIndex(route.getPreferredNodeId());
+        int cellIndex = getCellIndex(route);
         if (bypassNanosByCellIndex.size() >= MAX_BYPASSED_CELL_COUNT
                 && !bypassNanosByCellIndex.containsKey(cellIndex)) {
             return false;

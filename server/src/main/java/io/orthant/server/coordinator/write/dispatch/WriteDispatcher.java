@@ -31,6 +31,7 @@ import io.orthant.server.transport.Pacing;
 import io.orthant.server.transport.Transport;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -433,7 +434,7 @@ public final class WriteDispatcher {
                     () -> request.copyOpenParts().forEach(this::expirePart));
             return;
         }
-        request.reportProgress(now - request.startNanos);
+        request.reportProgress(now - request.startNanos, this::listLateIntervals);
         if (now - request.startNanos
                 >= Math.clamp(request.getExpectedNanos(), LATE_RELAY_NANOS, PeerMonitor.LONG_SILENCE_NANOS)) {
             for (WritePart part : request.copyOpenParts()) {
@@ -442,6 +443,31 @@ public final class WriteDispatcher {
                 }
             }
         }
+    }
+
+    /** Returns the intervals of {@code parts}, and of all ranges behind a relay or leader of theirs that has a backlog. */
+    private List<IdInterval> listLateIntervals(List<WritePart> parts) {
+        List<IdInterval> intervals = new ArrayList<>();
+        Set<Integer> cellIndexes = new HashSet<>();
+        Set<String> leaderNodeIds = new HashSet<>();
+        for (WritePart part : parts) {
+            intervals.add(part.interval);
+            Attempt attempt = part.attempt;
+            if (attempt != null && peers.isBacklogged(attempt.nodeId())) {
+                if (attempt.isRelayed() && part.usesCellRelay) {
+                    cellIndexes.add(relays.getCellIndex(getRoute(part)));
+                } else {
+                    leaderNodeIds.add(attempt.nodeId());
+                }
+            }
+        }
+        if (!cellIndexes.isEmpty() || !leaderNodeIds.isEmpty()) {
+            view.getRoutes(IdInterval.ALL).stream()
+                    .filter(route -> cellIndexes.contains(relays.getCellIndex(route))
+                            || leaderNodeIds.contains(route.leaderNodeId()))
+                    .forEach(route -> intervals.add(route.getInterval()));
+        }
+        return intervals;
     }
 
     private void checkAttempt(WritePart part, Attempt attempt, long now) {

@@ -19,6 +19,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** A request in progress. Its open parts, acknowledged parts and failures always tile the IDs that it affects. */
@@ -97,7 +98,7 @@ final class WriteRequest {
     }
 
     /** Reports the open parts once the request is late, and after a change at most as often as its age grows by a quarter. */
-    void reportProgress(long ageNanos) {
+    void reportProgress(long ageNanos, Function<List<WritePart>, List<IdInterval>> intervalFinder) {
         if (ageNanos < permit.getGrant().lateNanos()
                 || ageNanos < reportedAgeNanos + reportedAgeNanos / 4
                 || openParts.size() == reportedPartCount) {
@@ -105,11 +106,8 @@ final class WriteRequest {
         }
         reportedAgeNanos = ageNanos;
         reportedPartCount = openParts.size();
-        permit.reportLateIntervals(Permit.joinIntervals(openParts.stream()
-                .filter(part -> !part.lacksDiskSpace)
-                .map(part -> part.interval)
-                .sorted(Comparator.comparingLong(IdInterval::firstId))
-                .toList()));
+        permit.reportLateIntervals(Permit.joinIntervals(intervalFinder.apply(
+                openParts.stream().filter(part -> !part.lacksDiskSpace).toList())));
     }
 
     boolean isOpen(WritePart part) {
