@@ -1,14 +1,19 @@
 package io.orthant.server.replica;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.orthant.bitmap.ids.UpdateBatch;
 import io.orthant.server.replica.range.Operation;
 import io.orthant.server.replica.range.Outcome;
+import io.orthant.server.replica.range.RangeDescriptor;
 import io.orthant.server.replica.range.ReadView;
+import io.orthant.server.replica.store.SegmentFiles;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -37,6 +42,35 @@ class DegradedNodeTest extends AdmissionFixture {
         throttleNodes(10, 100, 50, "n1", "n2", "n3");
 
         assertThat(getLeaderNodeId()).isEqualTo("n1");
+    }
+
+    @Test
+    void controllerOfALargeClusterKeepsItsRoleWhileItIsSlow() {
+        List<String> nodeIds = IntStream.rangeClosed(1, 1000)
+                .mapToObj(index -> "n" + index)
+                .sorted()
+                .toList();
+        hosts.values().forEach(host -> host.setClusterNodeIds(() -> nodeIds));
+        changeMembers(RangeDescriptor.SYSTEM_RANGE_ID, "n1", "n2", "n3");
+        simulation.runFor(Duration.ofSeconds(2));
+
+        throttleNodes(400, 2000, 3, "n1");
+
+        assertThat(hosts.get("n3").findReplica(RangeDescriptor.SYSTEM_RANGE_ID).getLeaderNodeId())
+                .isEqualTo("n1");
+    }
+
+    @Test
+    void largeFileLeavesTheLogsReserve() {
+        SegmentFiles files = hosts.get("n1").getStore().getSegmentFiles();
+        getDisk("n1").setFreeBytes(3 << 20);
+
+        assertThatThrownBy(() -> files.writeFile("large", output -> {
+                    for (int index = 0; index < 5; index++) {
+                        output.write(ByteBuffer.allocate(1 << 20));
+                    }
+                }))
+                .hasMessageContaining("that the log needs");
     }
 
     @Test

@@ -9,6 +9,7 @@ import io.orthant.server.coordinator.read.protocol.Request;
 import io.orthant.server.coordinator.read.protocol.Response;
 import io.orthant.server.coordinator.read.rpc.RpcClient;
 import io.orthant.server.rpc.FailureDetector;
+import io.orthant.server.rpc.RetryBudget;
 import io.orthant.server.rpc.Ticker;
 import java.util.ArrayList;
 import java.util.List;
@@ -108,7 +109,7 @@ public final class HedgePolicy {
             if (isExpensive) {
                 expensiveCount++;
                 double earned = typicalNanos > OVERLOAD_NANOS ? OVERLOAD_TOKENS_PER_REQUEST : TOKENS_PER_REQUEST;
-                tokens = Math.min(MAX_TOKENS, tokens + earned);
+                budget.addTokens(earned);
             }
             attempt.call = rpc.sendRequest(nodeId, request, batch.getDeadlineNanos(), response -> {
                 batch.setLastRoundTrip(Objects.requireNonNull(attempt.call).getRoundTrip());
@@ -183,7 +184,7 @@ public final class HedgePolicy {
             return switch (rule.decideHedge(batch, attempt, getTiming(attempt))) {
                 case WAIT -> false;
                 case HEDGE -> true;
-                case HEDGE_WITH_TOKEN -> takeToken();
+                case HEDGE_WITH_TOKEN -> budget.tryTakeToken();
             };
         }
 
@@ -199,7 +200,7 @@ public final class HedgePolicy {
     private final FailureDetector detector;
     private final HedgeRule rule;
     private final Counter hedgeCounter;
-    private double tokens = MAX_TOKENS;
+    private final RetryBudget budget = new RetryBudget(MAX_TOKENS);
     private long typicalNanos;
     private int sampleCount;
 
@@ -217,13 +218,5 @@ public final class HedgePolicy {
 
     public long getTypicalNanos() {
         return typicalNanos;
-    }
-
-    private boolean takeToken() {
-        if (tokens < 1) {
-            return false;
-        }
-        tokens--;
-        return true;
     }
 }

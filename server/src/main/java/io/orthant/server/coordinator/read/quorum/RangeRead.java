@@ -9,6 +9,7 @@ import io.orthant.server.coordinator.read.quorum.HedgePolicy.Attempt;
 import io.orthant.server.placement.cluster.Route;
 import io.orthant.server.replica.range.Attestation;
 import io.orthant.server.replica.range.RangeDescriptor;
+import io.orthant.server.rpc.Backoff;
 import io.orthant.server.rpc.FailureDetector.Health;
 import java.util.ArrayList;
 import java.util.List;
@@ -29,7 +30,7 @@ final class RangeRead {
     /** A hedge and a second evaluation under rule F follow the first request at once; later passes back off. */
     private static final int IMMEDIATE_PASS_COUNT = 3;
 
-    private static final long MAX_BACKOFF_NANOS = MILLISECONDS.toNanos(100);
+    private static final Backoff BACKOFF = new Backoff(MILLISECONDS.toNanos(1), MILLISECONDS.toNanos(100));
 
     private static final int STOPPED_RANK = 3;
 
@@ -78,8 +79,7 @@ final class RangeRead {
             reader.retryCounter.increment();
         }
         if (++passCount >= IMMEDIATE_PASS_COUNT) {
-            long backoffNanos = MILLISECONDS.toNanos(1) << Math.min(passCount - IMMEDIATE_PASS_COUNT, Byte.SIZE);
-            nextPassNanos = reader.ticker.getObservedNanos() + Math.min(backoffNanos, MAX_BACKOFF_NANOS);
+            nextPassNanos = reader.ticker.getObservedNanos() + BACKOFF.getDelayNanos(passCount - IMMEDIATE_PASS_COUNT);
             reader.view.requestRefresh(route.getInterval());
         }
     }
