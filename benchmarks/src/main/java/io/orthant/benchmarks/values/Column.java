@@ -17,7 +17,9 @@ record Column(String tag, int salt, int percent, int lowest, int span, int scale
         hash = ((hash ^ (hash >> 16)) * FIRST_FACTOR) & MASK;
         hash = ((hash ^ (hash >> 15)) * SECOND_FACTOR) & MASK;
         long quantile = hash >> 16;
-        return (hash ^ (hash >> 15)) % 100 < percent ? (int) (lowest + ((quantile * quantile >> 16) * span >> 16)) : 0;
+        return (hash ^ (hash >> 15)) % 100 < percent
+                ? (int) (lowest + ((((quantile * quantile) >> 16) * span) >> 16))
+                : 0;
     }
 
     /** Returns a query with the columns {@code user_id} and {@code units}, for all users. */

@@ -54,7 +54,7 @@ public final class PairCollector {
         if (strings.isEmpty() || !strings.getLast().equals(userId)) {
             strings.add(userId);
         }
-        return strings.size() - 1;
+        return strings.size() - 1L;
     }
 
     public void addRow(Kind kind, int tagNumber, long userId) {
