@@ -143,7 +143,8 @@ public final class QueryCoordinator {
         replacedVersions = new ReplacedVersions(environment, replicas);
         repeats = new RepeatedCounts(environment, transport, replicas);
         frameAdmission = new FrameAdmission(
-                environment, new FrameService(environment, replicas, pins, replacedVersions, repeats));
+                environment,
+                new FrameService(environment, replicas, pins, replacedVersions, repeats, () -> fanOut.isDirect(view)));
         jobAdmission = new JobAdmission(environment);
         selectService = new SelectService(environment, pins);
         tagCountService = new TagCountService(environment, pins, rpc);

@@ -22,7 +22,7 @@ public record FanOut(int maxDirectNodeCount, int minCellSize) {
     private static final int MAX_DIRECT_RANGE_COUNT = 200;
 
     /** Returns whether every node coordinates its own counts. */
-    boolean isDirect(ClusterView view) {
+    public boolean isDirect(ClusterView view) {
         int nodeCount = view.getNodes().size();
         return nodeCount <= maxDirectNodeCount
                 && (nodeCount == 1 || view.getRoutes(IdInterval.ALL).size() <= MAX_DIRECT_RANGE_COUNT);

@@ -29,6 +29,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -50,6 +51,7 @@ public final class FrameService {
     private final PinTable pins;
     private final ReplacedVersions replacedVersions;
     private final CountServices services;
+    private final BooleanSupplier isDirect;
 
     /** By range ID, the latest interactive task, which later frames join while it waits for a worker. */
     private final Map<Long, RangeTask> latestTasks = new HashMap<>();
@@ -59,12 +61,15 @@ public final class FrameService {
 
     private int activeJobCount;
 
+    /** @param isDirect whether every node coordinates its own counts. Otherwise a cell's aggregator has merged them, and frames need not wait */
     public FrameService(
             Environment environment,
             LocalReplicas replicas,
             PinTable pins,
             ReplacedVersions replacedVersions,
-            RepeatedCounts repeats) {
+            RepeatedCounts repeats,
+            BooleanSupplier isDirect) {
+        this.isDirect = isDirect;
         this.environment = environment;
         this.replicas = replicas;
         this.pins = pins;
@@ -136,7 +141,9 @@ public final class FrameService {
                     call.respond(new Response.FrameResult(attestations, evaluations, routes, deferredJobs));
                 });
 
-        if (!isShareable(frame) || !services.pacer().tryDelay(() -> awaitViews(frame, work, evaluators, false))) {
+        if (!isShareable(frame)
+                || !isDirect.getAsBoolean()
+                || !services.pacer().tryDelay(() -> awaitViews(frame, work, evaluators, false))) {
             awaitViews(frame, work, evaluators, true);
         }
     }
