@@ -82,7 +82,7 @@ public interface LocalReplica {
 
     /**
      * Splits the range at {@code atId}, a multiple of 65,536. The outcome is {@code BUSY} during a move, and while a
-     * live follower lags; and {@code PRODUCER_LIMIT} or {@code TAG_LIMIT} if a member has no heap for the second half.
+     * live follower lags; and {@code PRODUCER_LIMIT} if a member has no heap for the second half.
      */
     void proposeSplit(long atId, Consumer<Outcome> callback);
 
