@@ -307,7 +307,8 @@ public final class WriteCoordinator {
         };
         environment.loop().execute(() -> {
             if (admittedBatch == null || !view.isReady()) {
-                starter.accept(Permit.createUntracked(0));
+                starter.accept(
+                        operation.isUpdate() ? admission.createStreamPermit() : Permit.createUntracked(0, _ -> {}));
             } else {
                 admission.acquirePermit(admittedBatch, charge, deadlineNanos, starter);
             }

@@ -170,6 +170,24 @@ class UpdateAdmissionTest {
     }
 
     @Test
+    void lateUpdatesOfAKilledEntryNodeBlockNoRange() {
+        startCluster(true);
+        List<WriteCoordinator> survivors = entries.subList(0, 20);
+        entries = List.of(cluster.coordinators.get("n20"));
+        cluster.getRange(0).commitNanos = MILLISECONDS.toNanos(60_000);
+        var _ = scheduleLoad(0, 1, 50, ALL_RANGES);
+        simulation.runFor(Duration.ofSeconds(1));
+        cluster.machines.get("n20").killProcess();
+        cluster.getRange(0).commitNanos = MILLISECONDS.toNanos(2);
+        entries = survivors;
+
+        Outcomes outcomes = scheduleLoad(0, 1, 50, ALL_RANGES);
+        simulation.runFor(Duration.ofSeconds(5));
+
+        outcomes.assertAllSucceeded(50, 200);
+    }
+
+    @Test
     void updatesPassAPausedArbiter() {
         startCluster(true);
         Set<String> arbiterNodeIds = new HashSet<>();

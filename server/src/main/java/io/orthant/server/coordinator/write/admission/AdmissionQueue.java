@@ -162,11 +162,9 @@ final class AdmissionQueue {
 
     private final Tickets late = new Tickets();
     private final IntervalCounts lateCounts = new IntervalCounts();
+    private final RecentLatency recentLatency = new RecentLatency();
     private double windowCost;
     private long idleLatencyNanos;
-
-    /** Follows a rise at once, since the next requests will take even longer. */
-    private long recentLatencyNanos;
 
     private boolean isCheckScheduled;
     private boolean isStarting;
@@ -247,9 +245,9 @@ final class AdmissionQueue {
         if (hasSucceeded && (ticket.hasStartedIdle || sampleNanos < idleLatencyNanos)) {
             idleLatencyNanos += (sampleNanos - idleLatencyNanos) / LATENCY_SAMPLE_DIVISOR;
         }
-        long recentNanos = hasSucceeded ? Math.min(latencyNanos, PeerMonitor.LONG_SILENCE_NANOS) : recentLatencyNanos;
-        recentLatencyNanos =
-                Math.max(recentNanos, recentLatencyNanos + (recentNanos - recentLatencyNanos) / LATENCY_SAMPLE_DIVISOR);
+        if (hasSucceeded) {
+            recentLatency.recordSuccess(latencyNanos);
+        }
         double excessNanos = (double) (Math.max(0, latencyNanos - idleLatencyNanos) - TARGET_DELAY_NANOS);
         double cost = (double) ticket.cost;
         windowCost = Math.max(windowCost, cost * minWindowCount.getAsInt());
@@ -257,7 +255,7 @@ final class AdmissionQueue {
         double change =
                 cost / windowCost - excessNanos / (double) (excessNanos > 0 ? latencyNanos : TARGET_DELAY_NANOS);
         // An unused window grows only to the size at which the present throughput would have the target delay.
-        double headroom = (double) (idleLatencyNanos + TARGET_DELAY_NANOS) / (double) (1 + recentLatencyNanos);
+        double headroom = (double) (idleLatencyNanos + TARGET_DELAY_NANOS) / (double) (1 + recentLatency.getNanos());
         if (change < 0 || (double) running.cost * Math.max(2, headroom) >= windowCost) {
             windowCost += cost * change;
         }
@@ -265,7 +263,7 @@ final class AdmissionQueue {
 
     private boolean hasRoom() {
         // If the latest success was slow too, the late requests suffer from the load, and not from their ranges.
-        boolean countsLate = recentLatencyNanos >= PeerMonitor.LONG_SILENCE_NANOS;
+        boolean countsLate = recentLatency.getNanos() >= PeerMonitor.LONG_SILENCE_NANOS;
         return running.members.size() + (countsLate ? late.members.size() : 0) < minWindowCount.getAsInt()
                 || running.cost + (countsLate ? late.cost : 0) < windowCost;
     }
@@ -326,7 +324,7 @@ final class AdmissionQueue {
     private void startTicket(Ticket ticket, Tickets state) {
         ticket.startNanos = readClock();
         ticket.hasStartedIdle = running.members.size() + late.members.size() < minWindowCount.getAsInt();
-        ticket.grant = new Grant(idleLatencyNanos + 2 * TARGET_DELAY_NANOS, recentLatencyNanos);
+        ticket.grant = new Grant(idleLatencyNanos + 2 * TARGET_DELAY_NANOS, recentLatency.getNanos());
         ticket.moveTo(state);
         ticket.callback.accept(ticket);
     }

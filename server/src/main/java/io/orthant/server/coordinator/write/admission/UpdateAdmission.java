@@ -53,6 +53,11 @@ public final class UpdateAdmission {
     /** Parsing can be the bottleneck too. Its queue has the same overloaded state as an {@link AdmissionQueue}. */
     private static final long OVERLOADED_PARSING_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
+    /** Keeps the late updates of an entry node that has failed from blocking their ranges for the whole of a long timeout. */
+    private static final long MAX_SHARED_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+    private record SharedTicket(String nodeId, AdmissionQueue.Ticket ticket) {}
+
     private final Environment environment;
     private final EventLoop loop;
     private final Transport transport;
@@ -61,12 +66,13 @@ public final class UpdateAdmission {
     private final RelaySelector relays;
     private final AdmissionQueue localQueue;
     private final AdmissionQueue sharedQueue;
+    private final RecentLatency streamLatency = new RecentLatency();
 
     /** As an entry node. */
     private final Map<Long, RemotePermit> unansweredPermits = new HashMap<>();
 
     /** As the arbiter, oldest first. */
-    private final LinkedHashMap<Long, AdmissionQueue.Ticket> sharedTickets = new LinkedHashMap<>();
+    private final LinkedHashMap<Long, SharedTicket> sharedTickets = new LinkedHashMap<>();
 
     private volatile long arbiterFullEndNanos;
     private volatile long parsingOverloadEndNanos;
@@ -92,17 +98,20 @@ public final class UpdateAdmission {
     public void start() {
         transport.register(PermitRequest.class, this::handleRequest);
         transport.register(PermitProgress.class, (_, progress) -> {
-            Permit ticket = sharedTickets.get(progress.permitId());
-            if (ticket != null) {
-                ticket.reportLateIntervals(progress.intervals());
+            SharedTicket shared = sharedTickets.get(progress.permitId());
+            if (shared != null) {
+                shared.ticket.reportLateIntervals(progress.intervals());
             }
         });
         transport.register(PermitRelease.class, (_, release) -> {
-            Permit ticket = sharedTickets.remove(release.permitId());
-            if (ticket != null) {
-                ticket.release(release.completion());
+            SharedTicket shared = sharedTickets.remove(release.permitId());
+            if (shared != null) {
+                shared.ticket.release(release.completion());
             }
         });
+        transport.addDisconnectListener(nodeId -> sharedTickets.values().stream()
+                .filter(shared -> shared.nodeId.equals(nodeId))
+                .forEach(shared -> shared.ticket.release(Completion.OTHER)));
         transport.register(PermitReply.class, (nodeId, reply) -> {
             peers.recordMessage(nodeId);
             arbiterFullEndNanos = loop.getNanoTime() + (reply.isFull() ? ARBITER_FULL_NANOS : 0);
@@ -151,24 +160,34 @@ public final class UpdateAdmission {
         }
     }
 
+    /** Returns the permit for a batch of an import or a Kafka consumer. They wait for their batches, and so need no admission. */
+    public Permit createStreamPermit() {
+        long startNanos = loop.getNanoTime();
+        return Permit.createUntracked(streamLatency.getNanos(), completion -> {
+            if (completion == Completion.SUCCESS) {
+                streamLatency.recordSuccess(loop.getNanoTime() - startNanos);
+            }
+        });
+    }
+
     private void handleRequest(String nodeId, PermitRequest request) {
-        while (!sharedTickets.isEmpty() && sharedTickets.firstEntry().getValue().hasEnded()) {
+        while (!sharedTickets.isEmpty()
+                && sharedTickets.firstEntry().getValue().ticket.hasEnded()) {
             sharedTickets.pollFirstEntry();
         }
         if (!sharedTickets.containsKey(request.permitId())) {
-            sharedTickets.put(
-                    request.permitId(),
-                    sharedQueue.submitRequest(
-                            request::intervals,
-                            request.cost(),
-                            request.timeoutNanos(),
-                            permit -> transport.send(
-                                    nodeId,
-                                    Lane.INTERACTIVE,
-                                    new PermitReply(
-                                            request.permitId(),
-                                            permit == null ? null : permit.getGrant(),
-                                            sharedQueue.isFull()))));
+            AdmissionQueue.Ticket ticket = sharedQueue.submitRequest(
+                    request::intervals,
+                    request.cost(),
+                    Math.min(request.timeoutNanos(), MAX_SHARED_TIMEOUT_NANOS),
+                    permit -> transport.send(
+                            nodeId,
+                            Lane.INTERACTIVE,
+                            new PermitReply(
+                                    request.permitId(),
+                                    permit == null ? null : permit.getGrant(),
+                                    sharedQueue.isFull())));
+            sharedTickets.put(request.permitId(), new SharedTicket(nodeId, ticket));
         }
     }
 
@@ -258,7 +277,10 @@ public final class UpdateAdmission {
             }
             long ageNanos = loop.getNanoTime() - sentNanos;
             boolean isSilent = peers.isSilent(nodeId, ARBITER_SILENCE_NANOS);
-            if (isSilent || ageNanos > AdmissionQueue.getMaxWaitNanos(request.deadlineNanos - sentNanos)) {
+            if (isSilent
+                    || ageNanos
+                            > AdmissionQueue.getMaxWaitNanos(
+                                    Math.min(request.deadlineNanos - sentNanos, MAX_SHARED_TIMEOUT_NANOS))) {
                 unansweredPermits.remove(permitId);
                 release(Completion.OTHER);
                 if (isSilent) {

@@ -6,6 +6,7 @@ import io.orthant.server.coordinator.write.protocol.WriteMessages.Grant;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.Consumer;
 
 /** What an admitted request knows of the load, and how it reports its progress. Only the event loop may call it. */
 public interface Permit {
@@ -32,7 +33,7 @@ public interface Permit {
     }
 
     /** Returns the permit of a request that needs no admission, or that another node has admitted. */
-    static Permit createUntracked(long expectedNanos) {
+    static Permit createUntracked(long expectedNanos, Consumer<Completion> releaseListener) {
         Grant grant = new Grant(Long.MAX_VALUE, expectedNanos);
         return new Permit() {
             @Override
@@ -44,7 +45,9 @@ public interface Permit {
             public void reportLateIntervals(List<IdInterval> intervals) {}
 
             @Override
-            public void release(Completion completion) {}
+            public void release(Completion completion) {
+                releaseListener.accept(completion);
+            }
         };
     }
 }

@@ -198,7 +198,7 @@ public final class WriteService {
                     trace);
             return;
         }
-        Permit permit = Permit.createUntracked(relay.expectedNanos());
+        Permit permit = Permit.createUntracked(relay.expectedNanos(), _ -> {});
         long deadlineNanos = replies.arrivalNanos + relay.timeoutNanos();
         dispatcher.submitWrite(write, relay.hopCount(), deadlineNanos, permit, trace, result -> {
             budget.release(charge);
