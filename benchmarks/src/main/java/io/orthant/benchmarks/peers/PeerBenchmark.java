@@ -147,6 +147,9 @@ public final class PeerBenchmark implements Callable<Integer> {
             addPeers(source, comparison, isAnalyst, engines);
             System.gc();
             for (int round = -warmUpRoundCount; round < roundCount; round++) {
+                if (round == 0) {
+                    output.println("Timing " + roundCount + " rounds");
+                }
                 for (Engine engine : engines) {
                     comparison.runRound(engine);
                 }

@@ -34,6 +34,8 @@ public final class StoredSets implements AutoCloseable {
     /** The sets may take this fraction of the memory of the tags, which is about 0.1 byte per pair. */
     private static final int TAG_BYTES_PER_STORED_BYTE = 20;
 
+    private static final long MIN_BYTES = 256 << 10;
+
     /** Scores halve after each 2^36 ns, about a minute, of scans. */
     private static final int PERIOD_BITS = 36;
 
@@ -77,7 +79,8 @@ public final class StoredSets implements AutoCloseable {
     /** Limits the sets to a share of the memory of the tags in {@code tagHeap}, and to what those leave of its budget. */
     public StoredSets(NativeHeap tagHeap) {
         this(() -> Math.min(
-                tagHeap.getUsedBytes() / TAG_BYTES_PER_STORED_BYTE, tagHeap.getBudgetBytes() - tagHeap.getUsedBytes()));
+                Math.max(MIN_BYTES, tagHeap.getUsedBytes() / TAG_BYTES_PER_STORED_BYTE),
+                tagHeap.getBudgetBytes() - tagHeap.getUsedBytes()));
     }
 
     public StoredSets(LongSupplier maxBytes) {

@@ -72,7 +72,7 @@ final class TagCover implements GroupFrame.TagIterator {
 
     @Override
     public void reportCost(long cost) {
-        costs[openIndexes[reportedCount++] + 1] = cost;
+        costs[openIndexes[reportedCount++] + 1] = Costs.OPEN + cost;
     }
 
     private void addOpenTags(int from, int to) {
