@@ -11,6 +11,7 @@ import picocli.CommandLine.Command;
             BenchLoadCommand.class,
             BenchRunCommand.class,
             BenchCheckCommand.class,
+            BenchRefreshInputCommand.class,
             BenchReportCommand.class
         })
 public final class BenchCommand {}

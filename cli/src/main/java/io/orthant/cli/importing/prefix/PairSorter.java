@@ -7,11 +7,14 @@ import io.orthant.bitmap.ids.UpdateBatch;
 import io.orthant.server.codec.Checksums;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.atomic.AtomicLong;
@@ -88,9 +91,18 @@ final class PairSorter {
 
     /** Writes the remaining runs, and returns the size of each tag. The sizes do not depend on the order of the batches. */
     NavigableMap<String, Size> finishSorting() throws IOException {
-        while (!idleBuffers.isEmpty()) {
-            writeRun(idleBuffers.removeFirst());
+        try {
+            List.copyOf(idleBuffers).parallelStream().forEach(run -> {
+                try {
+                    writeRun(run);
+                } catch (IOException e) {
+                    throw new UncheckedIOException(e);
+                }
+            });
+        } catch (UncheckedIOException e) {
+            throw Objects.requireNonNull(e.getCause());
         }
+        idleBuffers.clear();
         return sizesByTag;
     }
 
@@ -103,14 +115,15 @@ final class PairSorter {
         recordSizes(run);
         SpoolFile.RunWriter writer = file.new RunWriter();
         IdSetUnion union = new IdSetUnion();
-        for (String tag :
-                run.buffersByTag.keySet().stream().sorted(TagNames.ORDER).toList()) {
-            for (ByteBuffer sets = run.buffersByTag.remove(tag).wrapBytes(); sets.hasRemaining(); ) {
+        for (Map.Entry<String, TagBuffer> entry : run.buffersByTag.entrySet().stream()
+                .sorted(Map.Entry.comparingByKey(TagNames.ORDER))
+                .toList()) {
+            for (ByteBuffer sets = entry.getValue().wrapBytes(); sets.hasRemaining(); ) {
                 byte[] bytes = new byte[sets.getInt()];
                 sets.get(bytes);
                 union.addSet(IdSet.fromBytes(bytes));
                 if (union.isFull() || !sets.hasRemaining()) {
-                    writer.writeEntry(tag, union.takeUnion());
+                    writer.writeEntry(entry.getKey(), union.takeUnion());
                 }
             }
         }
