@@ -62,7 +62,11 @@ public record TagInterval(String fromName, String toName) {
         }
         return toName.equals(computePrefixEnd(prefix))
                 ? prefix + "*"
-                : ("from " + prefix + " up to " + toName).replace("\0", "");
+                : ((prefix.endsWith("\0") ? "after " : "from ")
+                                + prefix
+                                + (toName.endsWith("\0") ? " through " : " up to ")
+                                + toName)
+                        .replace("\0", "");
     }
 
     /** Returns the first string after all that start with {@code prefix}. */

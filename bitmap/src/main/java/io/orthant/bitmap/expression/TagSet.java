@@ -61,12 +61,9 @@ public record TagSet(List<String> names, List<String> prefixes, List<TagInterval
     }
 
     public boolean overlaps(TagSet other) {
-        if (containsAnyName(other) || other.containsAnyName(this)) {
-            return true;
-        }
-        return hasSpans()
-                && other.hasSpans()
-                && streamSpans().anyMatch(span -> other.streamSpans().anyMatch(span::overlaps));
+        return names.stream().anyMatch(other::contains)
+                || other.names.stream().anyMatch(this::contains)
+                || streamSpans().anyMatch(span -> other.streamSpans().anyMatch(span::overlaps));
     }
 
     /** The result has no prefixes. */
@@ -93,19 +90,6 @@ public record TagSet(List<String> names, List<String> prefixes, List<TagInterval
         return Stream.concat(
                 Stream.concat(names.stream(), prefixes.stream()),
                 intervals.stream().flatMap(interval -> Stream.of(interval.fromName(), interval.toName())));
-    }
-
-    private boolean containsAnyName(TagSet other) {
-        for (String name : other.names) {
-            if (contains(name)) {
-                return true;
-            }
-        }
-        return false;
-    }
-
-    private boolean hasSpans() {
-        return !prefixes.isEmpty() || !intervals.isEmpty();
     }
 
     /** Returns the prefixes and the intervals. */

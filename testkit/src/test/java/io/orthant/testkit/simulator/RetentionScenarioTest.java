@@ -158,31 +158,55 @@ class RetentionScenarioTest {
     @CsvSource({"3000, 24", "600, 256"})
     void dropsHaveABoundedSizeHoweverManyNamesAPageHas(int tagCount, int nameLength) {
         UpdateBatch.Builder batch = new UpdateBatch.Builder();
+        UpdateBatch.Builder activeBatch = new UpdateBatch.Builder();
         for (int index = 0; index < tagCount; index++) {
             String tag = ("t:%0" + (nameLength - 2) + "d").formatted(index);
             batch.append(Kind.ADD, tag, IdSet.of(index % 2 == 0 ? LEFT_ID : RIGHT_ID));
+            if (index % 10 == 0) {
+                activeBatch.append(Kind.ADD, tag.substring(0, nameLength - 1), IdSet.of(LEFT_ID));
+            }
         }
         awaitResult(getCore().getWrites().update(batch.build(), OPTIONS));
-        scenario.runForMillis(30_000);
-        setRule("t:", 1L);
+        scenario.runForMillis(90_000);
+        // These keep the idle tags from forming intervals.
+        awaitResult(getCore().getWrites().update(activeBatch.build(), OPTIONS));
+        setRule("t:", 60L);
         scenario.runForMillis(10_000);
 
-        assertThat(listTags("t:")).isEmpty();
-        Map<String, Long> operationIds = scenario
-                .getNode("n1")
-                .findCore()
-                .getReplicas()
-                .findReplica(RangeDescriptor.toRangeId(0))
-                .getView()
-                .tagVersions()
-                .records()
-                .stream()
-                .collect(Collectors.toMap(TagRecord::fromName, TagRecord::operationId));
+        assertThat(listTags("t:")).hasSize(tagCount / 10).allMatch(tag -> tag.length() < nameLength);
+        Map<String, Long> operationIds =
+                listRecords().stream().collect(Collectors.toMap(TagRecord::fromName, TagRecord::operationId));
         assertThat(operationIds).hasSize(tagCount);
         assertThat(operationIds.keySet().stream()
                         .collect(Collectors.groupingBy(operationIds::get, Collectors.counting()))
                         .values())
                 .allSatisfy(nameCount -> assertThat(nameCount).isLessThanOrEqualTo((32 << 10) / nameLength));
+    }
+
+    @Test
+    void adjacentIdleTagsAreDroppedAsIntervalsThatAvoidActiveTagsAndOtherRules() {
+        addNumberedTags(RIGHT_ID, IntStream.range(1000, 2500));
+        scenario.runForMillis(90_000);
+        updateTag(Kind.ADD, "t:1500", LEFT_ID);
+        setRule("t:2000:", 1000L);
+        setRule("t:", 60L);
+        scenario.runForMillis(10_000);
+
+        assertThat(listTags("t:")).containsExactly("t:1500");
+        assertThat(listRecords())
+                .extracting(entry -> entry.getTags().toString())
+                .containsExactly(
+                        "from t:1000 through t:1499", "from t:1501 through t:2000", "from t:2001 through t:2499");
+    }
+
+    private List<TagRecord> listRecords() {
+        return scenario.getNode("n1")
+                .findCore()
+                .getReplicas()
+                .findReplica(RangeDescriptor.toRangeId(0))
+                .getView()
+                .tagVersions()
+                .records();
     }
 
     /** {@link Scenario#healAndCheck} would refuse the users of these tests, which its model does not have. */

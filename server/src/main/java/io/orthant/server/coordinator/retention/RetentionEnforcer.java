@@ -1,6 +1,7 @@
 package io.orthant.server.coordinator.retention;
 
 import io.micrometer.core.instrument.Counter;
+import io.orthant.bitmap.expression.TagInterval;
 import io.orthant.bitmap.expression.TagNames;
 import io.orthant.bitmap.expression.TagSet;
 import io.orthant.client.OrthantException;
@@ -21,8 +22,9 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableSet;
-import java.util.TreeSet;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -47,6 +49,12 @@ public final class RetentionEnforcer {
 
     /** Every range logs and records each name of a drop, while a page may have different names from each range. */
     private static final int MAX_DROP_BYTES = 32 << 10;
+
+    /** A <em>run</em> of idle tags, which has no other tag between them, is dropped as one interval from this length on. */
+    private static final int MIN_RUN_LENGTH = 16;
+
+    /** Every update of a range is compared with each interval of a staged drop. */
+    private static final int MAX_INTERVAL_COUNT = 64;
 
     private static final Duration STEP_TIMEOUT = Duration.ofSeconds(10);
 
@@ -106,11 +114,11 @@ public final class RetentionEnforcer {
     }
 
     /** A long replace would otherwise keep all other candidates waiting for its lock. */
-    private boolean isLocked(String tag) {
+    private boolean isLocked(TagSet tags) {
         LocalReplica replica = findLeadingReplica();
         return replica != null
                 && replica.getView().tagRegistry().openOperations().values().stream()
-                        .anyMatch(open -> open.begin().operation().targets().contains(tag));
+                        .anyMatch(open -> open.begin().operation().targets().overlaps(tags));
     }
 
     /** Returns {@code rule} and the rules of longer prefixes, which take tags from it. */
@@ -124,8 +132,13 @@ public final class RetentionEnforcer {
     private final class Scan {
         private final RetentionRule rule;
         private final List<RetentionRule> nestedRules;
-        private final NavigableSet<String> candidates = new TreeSet<>();
+        private final TagSet nestedTags;
         private final long startNanos = loop.getNanoTime();
+
+        /** Says of each candidate whether the tag before it is one too. */
+        private final NavigableMap<String, Boolean> candidates = new TreeMap<>(TagNames.ORDER);
+
+        private String previousTag = "";
 
         /** From the start of this scan to the earliest expiry of a tag that it keeps, or that does not exist yet. */
         private long remainingSeconds;
@@ -133,6 +146,12 @@ public final class RetentionEnforcer {
         Scan(RetentionRule rule) {
             this.rule = rule;
             nestedRules = listNestedRules(rule, scheduledRules);
+            nestedTags = new TagSet(
+                    List.of(),
+                    nestedRules.stream()
+                            .filter(other -> !other.equals(rule))
+                            .map(RetentionRule::prefix)
+                            .toList());
             remainingSeconds = Math.min(rule.maxIdleSeconds(), MAX_PAUSE_SECONDS);
         }
 
@@ -147,7 +166,11 @@ public final class RetentionEnforcer {
         }
 
         private CompletableFuture<Void> handlePage(IdleTimes page) {
-            page.secondsByTag().forEach(this::examineTag);
+            for (String tag :
+                    page.secondsByTag().keySet().stream().sorted(TagNames.ORDER).toList()) {
+                examineTag(tag, Objects.requireNonNull(page.secondsByTag().get(tag)));
+                previousTag = tag;
+            }
             String nextTag = page.nextTag();
             return nextTag == null
                     ? dropCandidates(1)
@@ -155,11 +178,11 @@ public final class RetentionEnforcer {
         }
 
         private void examineTag(String tag, long idleSeconds) {
-            if (nestedRules.stream().anyMatch(other -> !other.equals(rule) && tag.startsWith(other.prefix()))) {
+            if (nestedTags.contains(tag)) {
                 return;
             }
             if (idleSeconds >= rule.maxIdleSeconds()) {
-                candidates.add(tag);
+                candidates.put(tag, candidates.containsKey(previousTag));
             } else {
                 remainingSeconds = Math.min(remainingSeconds, rule.maxIdleSeconds() - idleSeconds);
             }
@@ -167,35 +190,66 @@ public final class RetentionEnforcer {
 
         /** Runs one drop after another while at least {@code minCandidateCount} candidates remain. */
         private CompletableFuture<Void> dropCandidates(int minCandidateCount) {
-            TagSet targets = candidates.size() < minCandidateCount ? TagSet.EMPTY : takeTargets();
-            if (targets.names().isEmpty()) {
+            List<String> tags = new ArrayList<>();
+            TagSet targets = candidates.size() < minCandidateCount ? TagSet.EMPTY : takeTargets(tags);
+            if (tags.isEmpty()) {
                 return CompletableFuture.allOf();
             }
             return tagOperations
                     .dropIdleTags(
                             targets, rule.maxIdleSeconds(), this::confirmRules, WriteOptions.withTimeout(STEP_TIMEOUT))
-                    .thenAcceptAsync(isDropped -> recordDrop(targets.names(), isDropped), loop)
+                    .thenAcceptAsync(isDropped -> recordDrop(tags, isDropped), loop)
                     .thenComposeAsync(_ -> dropCandidates(minCandidateCount), loop);
         }
 
-        /** Removes the candidates of the next drop. The locked ones among them are left to the next scan. */
-        private TagSet takeTargets() {
+        /** Moves the candidates of the next drop to {@code tags}. The locked ones among them are left to the next scan. */
+        private TagSet takeTargets(List<String> tags) {
             List<String> names = new ArrayList<>();
+            List<TagInterval> intervals = new ArrayList<>();
             long byteCount = 0;
-            while (!candidates.isEmpty()) {
-                String tag = candidates.first();
-                if (isLocked(tag)) {
+            while (!candidates.isEmpty() && intervals.size() < MAX_INTERVAL_COUNT) {
+                List<String> run = listFirstRun();
+                boolean isInterval = run.size() >= MIN_RUN_LENGTH;
+                if (run.isEmpty()) {
                     remainingSeconds = 0;
-                } else {
-                    byteCount += TagOperation.estimateEncodedBytes(List.of(tag));
-                    if (byteCount > MAX_DROP_BYTES) {
-                        break;
-                    }
-                    names.add(tag);
+                    candidates.pollFirstEntry();
+                    continue;
                 }
-                candidates.remove(tag);
+                byteCount +=
+                        TagOperation.estimateEncodedBytes(isInterval ? List.of(run.getFirst(), run.getLast()) : run);
+                if (byteCount > MAX_DROP_BYTES) {
+                    break;
+                }
+                if (isInterval) {
+                    intervals.add(encloseTags(run.getFirst(), run.getLast()));
+                } else {
+                    names.addAll(run);
+                }
+                tags.addAll(run);
+                run.forEach(candidates::remove);
             }
-            return new TagSet(names, List.of());
+            return new TagSet(names, List.of(), intervals);
+        }
+
+        /**
+         * Returns no tag if the first candidate is locked. A tag that is created inside the run's interval later is active, and so prevents
+         * the drop, unless it is idle by then; hence the interval must not touch another rule.
+         */
+        private List<String> listFirstRun() {
+            List<String> run = new ArrayList<>();
+            for (Map.Entry<String, Boolean> candidate : candidates.entrySet()) {
+                TagSet added = TagSet.ofInterval(
+                        encloseTags(run.isEmpty() ? candidate.getKey() : run.getLast(), candidate.getKey()));
+                if ((!run.isEmpty() && !candidate.getValue()) || isLocked(added) || nestedTags.overlaps(added)) {
+                    break;
+                }
+                run.add(candidate.getKey());
+            }
+            return run;
+        }
+
+        private static TagInterval encloseTags(String firstTag, String lastTag) {
+            return new TagInterval(firstTag, TagInterval.ofName(lastTag).toName());
         }
 
         /** This node's copy of the rules may be seconds old, or any age if it is cut off from the controller. */

@@ -21,7 +21,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** With a heap of 64 MiB, a range may keep 256 KiB of records beside an open replace, or about 3,500 short names. */
 class PendingTagRecordsTest {
@@ -110,9 +109,6 @@ class PendingTagRecordsTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "only a waiter in the queue keeps the results of its comparisons",
-            withExceptions = AssertionError.class)
     void pollsBeyondTheQueueCapacityDoNotCompareWaiters() {
         fillRegistry();
 
@@ -138,7 +134,8 @@ class PendingTagRecordsTest {
         for (int index = 0; index < waiterCount; index++) {
             List<String> names = new ArrayList<>(listNames("w" + index, 20));
             names.add(getExtraName.apply(index));
-            drops.add(node.tags().dropTags(new TagSet(names, List.of()), WRITE));
+            // One node's budget for writes would not hold 600 drops.
+            drops.add(cluster.nodes.get(index / 200).tags().dropTags(new TagSet(names, List.of()), WRITE));
         }
         simulation.runFor(Duration.ofSeconds(1));
         ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();

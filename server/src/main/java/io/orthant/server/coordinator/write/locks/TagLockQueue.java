@@ -32,6 +32,9 @@ public final class TagLockQueue {
     /** A further operation polls without a position in the queue (I8). */
     private static final int MAX_WAITER_COUNT = 256;
 
+    /** An operation without a position stores no comparisons, so it yields only to the oldest waiters with precedence. Each becomes one of them. */
+    private static final int MAX_UNSTORED_COMPARISON_COUNT = 8;
+
     private static final long MAX_WAITER_BYTES = 4 << 20;
     private static final int MAX_ADMISSION_COUNT = 4_096;
 
@@ -184,8 +187,10 @@ public final class TagLockQueue {
     private boolean overtakesWaiter(TagStep.Begin begin, @Nullable Waiter polledWaiter, ReadView view) {
         Map<Long, Boolean> conflictsByAttemptId =
                 polledWaiter == null ? new HashMap<>() : polledWaiter.conflictsByAttemptId;
+        boolean isBeyondCapacity = polledWaiter == null && isFull();
         for (Map.Entry<Long, Waiter> entry : waitersByAttemptId.entrySet()) {
-            if (entry.getKey() == begin.attemptId()) {
+            if (entry.getKey() == begin.attemptId()
+                    || (isBeyondCapacity && conflictsByAttemptId.size() == MAX_UNSTORED_COMPARISON_COUNT)) {
                 return false;
             }
             Waiter waiter = entry.getValue();
