@@ -135,6 +135,7 @@ class ValuesTest {
                         Update.put("refused", List.of(formatId(0)), parseDecimals("0.30000000000000004")))))
                 .hasMessageContaining("updates[1].values[0]: \"0.30000000000000004\" has more than 6 decimal places");
         assertThatThrownBy(() -> client.count("refused")).hasMessageContaining("unknown tag");
+        assertThatThrownBy(() -> client.count("large==7")).hasMessageContaining("a comparison needs a space");
     }
 
     private void checkPrefixToken(TestCluster cluster) throws IOException {

@@ -226,6 +226,10 @@ public record CheckedJob(Job job, List<Operand> operands, CheckedDays days, Cost
         if (!operand.isTag()) {
             return CompletableFuture.completedFuture("no tag matches " + operand.describe());
         }
+        if (operand.getName().matches("[^=]+==-?[0-9.]+")) {
+            return CompletableFuture.completedFuture(
+                    "unknown tag " + operand.describe() + " (a comparison needs a space before \"==\")");
+        }
         List<Route> routes = context.services().view().getRoutes(IdInterval.ALL);
         long lastId = routes.size() > MAX_SUGGESTING_RANGE_COUNT
                 ? routes.get(MAX_SUGGESTING_RANGE_COUNT - 1).getInterval().lastId()
