@@ -100,7 +100,7 @@ benchmarks/peers --seed 211 --rounds 3 --analyst-queries
 ```
 
 One run on the `local` data after 90 s of updates, on a virtual machine with 16 vCPUs of an AMD EPYC with AVX-512, beside up to three other benchmarks.
-Figures are milliseconds per count, the median of three rounds. [storage.md](../docs/storage.md#comparing-with-other-engines) has the method.
+Figures are milliseconds per count, the median of three rounds. [evaluation.md](../docs/evaluation.md#comparing-with-other-engines) has the method.
 
 | Tags | Shape | Orthant | Only loading the operands | RoaringBitmap 1.6.30 | CRoaring 4.7.0 | ClickHouse (chdb 3.4.0) | Valkey 9.1 |
 |---|---|---|---|---|---|---|---|
