@@ -57,7 +57,10 @@ class TagRecordsTest {
         List<String> names = IntStream.range(0, RECORD_COUNT)
                 .mapToObj(index -> "dropped:" + index)
                 .toList();
+        // The first range has switched no save yet.
         List<List<TagRecord>> ranges = new ArrayList<>();
+        ranges.add(
+                switchTags(TagVersions.EMPTY, 1, new TagSet(names, List.of())).records());
 
         for (int index = 0; index < 64; index++) {
             TagVersions completed = switchTags(TagVersions.EMPTY, 1, new TagSet(names, List.of()));
