@@ -1,5 +1,7 @@
 # Retries sustained an overload of updates (partly fixed)
 
+Superseded by [the admission of updates](update-admission.md) and [the inquiry for late parts](late-is-not-dead.md), which fix what remained.
+
 **Found by** a developer (a model) in [the soak test on six cores](recorded-stalls.md#the-soak), and reproduced by another in simulated time and on real processes.
 
 **How it showed.** After a peak, the cluster did not return to a load that it had carried before. In the reproductions, the bandwidth of the links stands in for the spare cores.

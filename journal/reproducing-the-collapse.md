@@ -1,5 +1,7 @@
 # Reproducing the collapse on one machine
 
+The write side is fixed: see [the admission of updates](update-admission.md) and [a late node is not a dead node](late-is-not-dead.md).
+
 ## Problem
 
 Release 0.3.0 collapsed on 1,000 real nodes after a sudden start, at a load that it carried after a ramp, and [on 200 machines](where-the-time-goes.md#beyond-these-loads) under an overload of updates.
