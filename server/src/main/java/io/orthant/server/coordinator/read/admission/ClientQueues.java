@@ -41,6 +41,12 @@ public final class ClientQueues {
     /** A queue that is not draining after this long is overloaded. A failover ends sooner. */
     private static final long OVERLOAD_NANOS = MILLISECONDS.toNanos(1_000);
 
+    /**
+     * But only once its first query has waited this long. A load slightly above the capacity, as while the repeats of a new day are
+     * scanned, then ends without a refusal and within a latency of 1 s.
+     */
+    private static final long MAX_QUEUE_DELAY_NANOS = MILLISECONDS.toNanos(600);
+
     /** An overloaded queue refuses the queries that would take longer than this, including their wait. */
     private static final long MAX_OVERLOAD_LATENCY_NANOS = TARGET_NANOS + MILLISECONDS.toNanos(50);
 
@@ -302,7 +308,9 @@ public final class ClientQueues {
         /** Queries end in batches, each of which may empty the queue, so a recent refusal counts too. */
         boolean isOverloaded(long now) {
             return now - lastRefusalNanos < OVERLOAD_NANOS
-                    || (2 * waiters.size() > peakWaiterCount && now - backlogStartNanos > OVERLOAD_NANOS);
+                    || (2 * waiters.size() > peakWaiterCount
+                            && now - backlogStartNanos > OVERLOAD_NANOS
+                            && now - waiters.element().arrivalNanos > MAX_QUEUE_DELAY_NANOS);
         }
     }
 }

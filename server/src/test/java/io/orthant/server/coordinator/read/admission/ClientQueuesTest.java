@@ -50,6 +50,18 @@ class ClientQueuesTest {
     }
 
     @Test
+    void briefLoadSlightlyAboveTheCapacityIsQueuedAndNotRefused() {
+        serviceMillis = 2;
+        runLoad(3_000, 3);
+        // Client 1 adds a tenth of the capacity.
+        secondGapMillis = 20;
+        runLoad(6_000, 2);
+
+        assertThat(Duration.ofNanos(maxLatencyNanos)).isBetween(Duration.ofMillis(500), Duration.ofSeconds(1));
+        assertThat(refusedCounts).containsOnly(0);
+    }
+
+    @Test
     void refusesQueriesThatWouldTimeOut() {
         serviceMillis = 150;
         measureOverload(20_000, 50);
