@@ -14,6 +14,7 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
+import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -21,6 +22,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BooleanSupplier;
+import java.util.function.IntFunction;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -34,7 +36,11 @@ final class WarmUpTraffic {
     private static final int UPDATES_PER_ROUND = 20;
     private static final int ROUNDS_PER_BULK_OPERATION = 8;
 
-    private static final Pattern PLACEHOLDER = Pattern.compile("[?#]");
+    private static final Pattern PLACEHOLDER = Pattern.compile("[?#@]");
+    private static final LocalDate FIRST_DAY = LocalDate.of(2027, 1, 1);
+    private static final int DAY_COUNT = 40;
+
+    /** A {@code ?} stands for a tag, a {@code #} for a tag range, and a {@code @} for a range of days. */
     private static final List<String> TEMPLATES = List.of(
             "?",
             "? AND ? AND NOT ?",
@@ -42,7 +48,8 @@ final class WarmUpTraffic {
             "(? OR ? OR ? OR ? OR ?) AND ".repeat(3) + "NOT (? OR ? OR ? OR ? OR ?)",
             "? OR ".repeat(19) + "?",
             "ANY(#) AND (? OR ?) AND NOT ? AND ANY(?, ?, ?)",
-            "ANY(#) AND ? AND AT_LEAST(2, #)",
+            "ANY(#) AND ? AND AT_LEAST(2, @)",
+            "(? OR ?) AND ANY(@)",
             "? AND ANY(#) AND ANY(" + "?, ".repeat(40) + "?)");
 
     /** Every other count is one of this many, so that it is computed from the edits. */
@@ -73,7 +80,8 @@ final class WarmUpTraffic {
     void sendRequests(int nodeCount, int roundCount) {
         client.getAdmin().initialize(nodeCount);
         client.getAdmin().split(size.userCount() / 2);
-        importBundle("t", 1);
+        importBundle(1, size.tagCount(), rank -> "t" + rank);
+        importBundle(1, DAY_COUNT, rank -> getDayTag(rank - 1));
         List<String> repeated = Stream.generate(this::generateExpression)
                 .limit(REPEATED_COUNT_COUNT)
                 .toList();
@@ -118,7 +126,7 @@ final class WarmUpTraffic {
     private void sendUpdates() {
         client.update(Stream.generate(() -> new Update(
                         drawInteger(5) == 0 ? Update.Op.REMOVE : Update.Op.ADD,
-                        drawTag(),
+                        drawInteger(4) == 0 ? getDayTag(DAY_COUNT - 1) : drawTag(),
                         ThreadLocalRandom.current()
                                 .longs(
                                         drawInteger(8) == 0 ? 1 + drawInteger(MAX_IDS_PER_UPDATE) : 1,
@@ -138,6 +146,7 @@ final class WarmUpTraffic {
             }
         }
         client.countAll(List.of("ANY(t19*)", "AT_LEAST(2, t1, t2, t30)", "NOT t3"), QueryOptions.DEFAULT);
+        client.count("t1 OR ".repeat(2_000) + generateExpression());
         client.count("AT_LEAST(" + (1 << drawInteger(7)) + ", t*)");
         client.getBreakdown(drawTag(), TagSelection.ofPrefix("t19").withTop(5), QueryOptions.DEFAULT);
         client.listUsers(generateExpression(), 100, QueryOptions.DEFAULT);
@@ -145,7 +154,9 @@ final class WarmUpTraffic {
     }
 
     private void writeInBulk() {
-        importBundle("copy", size.tagCount() * 9 / 10);
+        importBundle(size.tagCount() * 9 / 10, size.tagCount(), rank -> "copy" + rank);
+        // Counts of days then have a dropped tag in their digests, and a missing day.
+        client.dropPrefix(getDayTag(0));
         String table = Stream.generate(() -> drawInteger(size.userCount()) + "," + drawTag())
                 .limit(UPDATES_PER_REQUEST)
                 .collect(Collectors.joining("\n", "user_id,tag\n", "\n"));
@@ -156,11 +167,11 @@ final class WarmUpTraffic {
     }
 
     /** The tags range from dense to a few members, and every tenth has a run, so that each encoding occurs. */
-    private void importBundle(String tagPrefix, int firstRank) {
+    private void importBundle(int firstRank, int lastRank, IntFunction<String> tagNamer) {
         ByteArrayOutputStream body = new ByteArrayOutputStream();
         try {
             BundleWriter writer = new BundleWriter(body);
-            for (int rank = firstRank; rank <= size.tagCount(); rank++) {
+            for (int rank = firstRank; rank <= lastRank; rank++) {
                 RoaringBitmap members = RoaringBitmap.bitmapOf(ThreadLocalRandom.current()
                         .ints(size.userCount() / 8 / rank + 1, 0, size.userCount())
                         .toArray());
@@ -169,7 +180,7 @@ final class WarmUpTraffic {
                     members.add(firstId, firstId + size.userCount() / rank);
                     members.runOptimize();
                 }
-                writer.write(tagPrefix + rank, members);
+                writer.write(tagNamer.apply(rank), members);
             }
             writer.finish();
         } catch (IOException e) {
@@ -181,7 +192,18 @@ final class WarmUpTraffic {
     private String generateExpression() {
         return PLACEHOLDER
                 .matcher(TEMPLATES.get(drawInteger(TEMPLATES.size())))
-                .replaceAll(match -> match.group().equals("?") ? drawTag() : drawTagRange());
+                .replaceAll(match -> switch (match.group()) {
+                    case "?" -> drawTag();
+                    case "#" -> drawTagRange();
+                    default -> {
+                        int firstDay = drawInteger(DAY_COUNT - 2);
+                        yield getDayTag(firstDay) + " TO " + getDayTag(firstDay + 2 + drawInteger(20));
+                    }
+                });
+    }
+
+    private static String getDayTag(int dayIndex) {
+        return "day:" + FIRST_DAY.plusDays(dayIndex);
     }
 
     private static String drawTagRange() {
