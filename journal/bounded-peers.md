@@ -56,6 +56,15 @@ The count's and the write's frames keep their own matching, and so does `orthant
 
 **By itself it removes 30% of the message work and does not end the collapse:** the probes for leaders took the freed time and the same connections. It is needed at 1,000 nodes, where the broadcast alone would connect all pairs.
 
+| 1,000 nodes, with the admission of updates: seconds | 0 to 5 | 5 to 10 | 10 to 15 | 15 to 20 | 20 to 25 | 25 to 30 |
+|---|---|---|---|---|---|---|
+| Counts/s; none failed | 75 | 121 | 101 | 107 | 108 | 102 |
+| Count p99, ms | 1,958 | 2,907 | 443 | 459 | 326 | 319 |
+| Updates/s; the rest got 429 | 28 | 29 | 49 | 87 | 100 | 109 |
+| Median connections | 14 | 16 | 25 | 45 | 47 | 47 |
+
+Release 0.3.0 served nothing from the fifth second on, with 1,068 connections. In an earlier run the controller changed once, and directory replies then took 11% of the message CPU, probably because a new controller issues every member's record again.
+
 ## Wrong guesses, and what remains
 
 - I first let any node that is pulled from act as a source, in case two member lists disagree on the roles. Without a controller that made half of all nodes sources. It is not needed: nodes that pull from each other end with the same list.
