@@ -125,7 +125,7 @@ public final class DefinitionCoordinator {
                     CatalogUpdate update = new CatalogEdit(catalog)
                             .putDefinitions(Map.of(request.name(), definition), catalog.getTimeZone());
                     return queries.checkTags(
-                                    expansion,
+                                    List.of(expansion),
                                     new ReadOptions(
                                             IdInterval.ALL, request.allowUnknownTags(), remaining.timeoutMillis()))
                             .thenApply(answer -> {

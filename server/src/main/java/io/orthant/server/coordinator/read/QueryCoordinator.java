@@ -319,7 +319,7 @@ public final class QueryCoordinator {
         return submitRequest(
                 limited,
                 false,
-                context -> job.run(context, Query.Mode.BULK, false).thenApply(answer -> {
+                context -> job.runPlan(context).thenApply(answer -> {
                     SaveCost.checkHeapLimit(
                             answer.result().tiles(), services.environment().heapBytes());
                     return answer;
@@ -346,9 +346,9 @@ public final class QueryCoordinator {
                                 .toList()));
     }
 
-    /** Checks the tags of {@code expression} as a count does, and evaluates nothing. */
-    public CompletableFuture<CheckedJob.Answer> checkTags(String expression, ReadOptions options) {
-        CheckedJob job = CheckedJob.parse(new Computation.CheckTags(List.of(expression), null));
+    /** Checks the tags of {@code expressions} as a count does, and evaluates nothing. */
+    public CompletableFuture<CheckedJob.Answer> checkTags(List<String> expressions, ReadOptions options) {
+        CheckedJob job = CheckedJob.parse(new Computation.CheckTags(expressions, null));
         return submitJob(job, options, answer -> answer);
     }
 

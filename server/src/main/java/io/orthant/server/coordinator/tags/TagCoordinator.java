@@ -7,7 +7,6 @@ import io.orthant.client.ErrorCode;
 import io.orthant.client.OrthantException;
 import io.orthant.client.api.CountResponse;
 import io.orthant.client.api.DropResponse;
-import io.orthant.client.api.TagSelection;
 import io.orthant.server.coordinator.read.QueryCoordinator;
 import io.orthant.server.coordinator.read.context.CheckedJob;
 import io.orthant.server.coordinator.read.context.ReadOptions;
@@ -101,7 +100,8 @@ public final class TagCoordinator {
                                 : countSavedTag(tag, transaction.getRemainingTimeout())))
                 .thenCompose(count -> !transaction.isAdmitted()
                         // An earlier attempt has committed, so this one has run no trial.
-                        ? queries.checkTags(expression, createReadOptions(true, transaction.getRemainingTimeout()))
+                        ? queries.checkTags(
+                                        List.of(expression), createReadOptions(true, transaction.getRemainingTimeout()))
                                 .thenAccept(trial::set)
                                 .exceptionallyCompose(TagFailure.COMMITTED::translateFailure)
                                 .thenApply(_ -> count)
@@ -170,9 +170,8 @@ public final class TagCoordinator {
     public CompletableFuture<List<String>> findUnknownTags(List<String> tags, WriteOptions options) {
         return tags.isEmpty()
                 ? CompletableFuture.completedFuture(List.of())
-                : queries.computeBreakdown(
-                                "NOT ALL", new TagSelection(null, tags, null), createReadOptions(true, options))
-                        .thenApply(response -> Objects.requireNonNullElse(response.unknownTags(), List.of()));
+                : queries.checkTags(tags.stream().map(TagNames::quote).toList(), createReadOptions(true, options))
+                        .thenApply(CheckedJob.Answer::unknownTags);
     }
 
     /**

@@ -3,11 +3,13 @@ package io.orthant.server.coordinator.read;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.orthant.bitmap.IdInterval;
+import io.orthant.bitmap.expression.TagSet;
 import io.orthant.server.coordinator.read.context.ReadOptions;
 import io.orthant.server.coordinator.read.export.ExportPlan;
 import io.orthant.server.coordinator.read.fanout.FanOut;
 import io.orthant.server.coordinator.read.protocol.Message;
 import io.orthant.server.coordinator.read.protocol.Request;
+import io.orthant.server.coordinator.write.protocol.WriteOptions;
 import io.orthant.server.simulated.*;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -98,6 +100,28 @@ class FanOutTrafficTest {
             assertThat(parts).map(part -> part.interval().firstId()).isSorted();
         }
         assertThat(frameSenders).hasSizeLessThan(CLUSTER_SIZE / 6);
+    }
+
+    @Test
+    void saveAndDropReachTheRangesThroughTheCells() {
+        ReadCluster cluster = createLoadedCluster();
+        ReadCluster.TestNode node = cluster.nodes.get(CLUSTER_SIZE / 2);
+        WriteOptions options = WriteOptions.withTimeout(Duration.ofSeconds(5));
+        Set<String> peers = new HashSet<>();
+        cluster.simulation.getNetwork().setObserver((sender, receiver, _, _, _) -> {
+            if (sender.equals(node.getNodeId())) {
+                peers.add(receiver);
+            }
+        });
+
+        assertThat(cluster.simulation
+                        .awaitResult(node.tags().saveNewTag("b", "a", false, options))
+                        .count())
+                .isEqualTo(RANGE_COUNT);
+        assertThat(cluster.simulation.awaitResult(node.tags().dropTags(TagSet.ofName("b"), options)))
+                .isOne();
+
+        assertThat(peers).hasSizeLessThan(CLUSTER_SIZE / 2);
     }
 
     @Test

@@ -102,7 +102,7 @@ public record CheckedJob(Job job, List<Operand> operands, CheckedDays days, Cost
         return costClass == CostClass.NARROW;
     }
 
-    /** Runs the count of an export plan. */
+    /** Runs the count of an export plan, or the trial of a save. The result has its tiles. */
     public CompletableFuture<Answer> runPlan(ReadContext context) {
         return run(context, isCheap() ? Query.Mode.SHARED_BULK : Query.Mode.BULK, false);
     }
