@@ -29,4 +29,4 @@ had all replicas of each late range probed, and each probe compared every replic
 | Take every latency as a sample | Not built. The replacement of a paused relay would raise the timeout for the next one. A request that a substitute has answered is no sample |
 | Drop expired frames at the receiver | Not built. It needs the offset between two monotonic clocks, and a suspended machine would get all its writes dropped |
 
-A leader that is cut off from its followers but still answers pings is now found only when it steps down, which it does after an election timeout.
+A leader that is cut off from its followers but still answers pings is now found only when it steps down after 1.4 s, or a count learns of its successor. That can be 0.7 s later than before.
