@@ -295,6 +295,38 @@ paths:
           in: query
           description: Comma-separated columns of a table. Each of their values becomes the tag `column:value`.
           schema: { type: string }
+        - name: value_columns
+          in: query
+          description: Comma-separated columns of a table. Each is a tag whose values are its cells, and an empty cell removes the user.
+          schema: { type: string }
+        - name: upsert
+          in: query
+          description: Also removes each row's user from the other tags of `tag_columns`.
+          schema: { type: boolean, default: false }
+        - name: list_separator
+          in: query
+          description: Splits the cells of `tag_columns` into several tags.
+          schema: { type: string }
+        - name: tag_template
+          in: query
+          description: Builds each row's tag from `{column}` and `{column:date}`.
+          schema: { type: string }
+        - name: sum_column
+          in: query
+          description: With `tag_template`, a member's value is the sum of this column. A tag with members needs `mode=replace` or `increment_id`.
+          schema: { type: string }
+        - name: count_rows
+          in: query
+          description: Like `sum_column`, with the number of rows.
+          schema: { type: boolean, default: false }
+        - name: time_zone
+          in: query
+          description: The zone of `:date`, instead of the cluster's.
+          schema: { type: string }
+        - name: increment_id
+          in: query
+          description: Adds the sums to the existing values. For a day, imports of one input with the same ID apply once together.
+          schema: { type: string }
         - name: allow_shrink
           in: query
           description: Lets `mode=replace` leave the tag, a tag column or the prefix with less than half of its pairs.

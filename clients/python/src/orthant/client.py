@@ -330,6 +330,14 @@ class Client:
         allow_shrink: bool = False,
         id_column: str | None = None,
         tag_columns: str | Iterable[str] = (),
+        value_columns: str | Iterable[str] = (),
+        upsert: bool = False,
+        list_separator: str | None = None,
+        tag_template: str | None = None,
+        sum_column: str | None = None,
+        count_rows: bool = False,
+        time_zone: str | None = None,
+        increment_id: str | None = None,
     ) -> int:
         """Stream a file, gzipped or not, into the cluster and return its number of pairs. Safe to repeat.
 
@@ -345,6 +353,14 @@ class Client:
 
         Each value in ``tag_columns`` becomes the tag ``column:value`` of the user in ``id_column``. A few
         string IDs that lack the shape of all others are refused unless ``allow_mixed_ids`` is set.
+
+        ``list_separator`` splits the cells of ``tag_columns``, and ``upsert`` removes each row's user from their other
+        tags. Each of ``value_columns`` becomes a tag with its cells as values.
+
+        ``tag_template``, such as ``"visits:{section}:{ts:date}"``, builds each row's tag, with dates in ``time_zone``
+        or else the cluster's. A member's value is the sum of ``sum_column``, or its number of rows with ``count_rows``.
+        If such a tag has members, pass ``replace``, or an ``increment_id`` to add to the values. For a day, imports of
+        one input with the same ``increment_id`` apply once together.
         """
         # A retry reads the file again, which a pipe does not allow.
         if Path(path).exists() and not Path(path).is_file():
@@ -360,16 +376,26 @@ class Client:
             replace = True
         if replace:
             parameters["mode"] = "replace"
-        if allow_empty:
-            parameters["allow_empty"] = "true"
-        if allow_mixed_ids:
-            parameters["allow_mixed_ids"] = "true"
-        if allow_shrink:
-            parameters["allow_shrink"] = "true"
-        if id_column is not None:
-            parameters["id_column"] = _convert_name("id_column", id_column)
-        if column_list := tag_columns if isinstance(tag_columns, str) else ",".join(tag_columns):
-            parameters["tag_columns"] = convert_to_text(column_list)
+        flags = {
+            "allow_empty": allow_empty,
+            "allow_mixed_ids": allow_mixed_ids,
+            "allow_shrink": allow_shrink,
+            "upsert": upsert,
+            "count_rows": count_rows,
+        }
+        parameters |= {name: "true" for name, is_set in flags.items() if is_set}
+        texts = {
+            "id_column": id_column,
+            "list_separator": list_separator,
+            "tag_template": tag_template,
+            "sum_column": sum_column,
+            "time_zone": time_zone,
+            "increment_id": increment_id,
+        }
+        parameters |= {name: _convert_name(name, text) for name, text in texts.items() if text is not None}
+        for name, columns in {"tag_columns": tag_columns, "value_columns": value_columns}.items():
+            if column_list := columns if isinstance(columns, str) else ",".join(columns):
+                parameters[name] = convert_to_text(column_list)
         timeout = self._write_timeout * _TRANSFER_TIMEOUT_FACTOR
         with get_producer_pool().lend_import_producer(Path(path), tag, replace) as producer:
             target = f"/v1/import?{urlencode({**parameters, **asdict(producer)})}"

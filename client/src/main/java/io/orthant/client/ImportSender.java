@@ -6,6 +6,7 @@ import io.orthant.client.ProducerIdPool.Lease;
 import io.orthant.client.api.ImportParameters;
 import io.orthant.client.api.ImportResponse;
 import io.orthant.client.api.ReplacedPrefix;
+import io.orthant.client.api.RowRules;
 import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -114,6 +115,7 @@ final class ImportSender {
     private String createTarget(ImportParameters parameters, Permit permit) {
         Lease producer = permit.producer();
         ReplacedPrefix replaced = parameters.replacedPrefix();
+        RowRules rules = parameters.columns().rules();
         return Bodies.encodeTarget(
                 "/v1/import",
                 "format",
@@ -140,6 +142,22 @@ final class ImportSender {
                 parameters.columns().hasTagColumns()
                         ? String.join(",", parameters.columns().tagColumns())
                         : null,
+                "value_columns",
+                rules.valueColumns().isEmpty() ? null : String.join(",", rules.valueColumns()),
+                "upsert",
+                rules.upserts() ? "true" : null,
+                "list_separator",
+                rules.listSeparator(),
+                "tag_template",
+                rules.tagTemplate(),
+                "sum_column",
+                rules.sumColumn(),
+                "count_rows",
+                rules.countsRows() ? "true" : null,
+                "time_zone",
+                rules.timeZone(),
+                "increment_id",
+                rules.incrementId(),
                 "producer_id",
                 producer.producerId(),
                 "sequence",

@@ -14,6 +14,7 @@ import io.orthant.client.OrthantException;
 import io.orthant.client.api.ImportFormat;
 import io.orthant.client.api.ImportParameters;
 import io.orthant.client.api.ImportResponse;
+import io.orthant.client.api.TableColumns;
 import io.orthant.client.api.UserMatches;
 import io.orthant.server.ingest.Importer;
 import java.io.BufferedInputStream;
@@ -71,7 +72,6 @@ public final class BulkImport {
     }
 
     private final OrthantClient client;
-    private final ImportSettings settings;
     private final Consumer<String> warnings;
     private final AtomicInteger nextSourceIndex = new AtomicInteger();
     private final AtomicInteger finishedSourceCount = new AtomicInteger();
@@ -86,6 +86,7 @@ public final class BulkImport {
     /** The slices of one file share its opener. */
     private final Map<Source.Opener, Integer> pendingSliceCounts = new ConcurrentHashMap<>();
 
+    private volatile ImportSettings settings;
     private volatile List<Source> sources = List.of();
 
     /** The sources of the current set, or their slices. */
@@ -111,9 +112,19 @@ public final class BulkImport {
      * @param isInOrder whether each of {@code paths} is durable before the next one starts; otherwise all files are an unordered set
      */
     public void importPaths(List<Path> paths, boolean isInOrder) throws IOException, InterruptedException {
+        importPaths(paths, isInOrder, null);
+    }
+
+    /** Like the other. Unless {@code incrementDirectory} is null, sums are increments, whose ID is kept there until the import succeeds. */
+    public void importPaths(List<Path> paths, boolean isInOrder, @Nullable Path incrementDirectory)
+            throws IOException, InterruptedException {
         try (SourceList list = new SourceList(settings, warnings)) {
             findSources(list, paths);
             List<List<Source>> sets = isInOrder ? list.getSourcesByArgument() : List.of(sources);
+            if (!settings.columns().rules().isEmpty()) {
+                importRows(incrementDirectory);
+                return;
+            }
             boolean isOneReplace = isOneReplace();
             if (needsCheck(isOneReplace)) {
                 new InputCheck(
@@ -130,6 +141,34 @@ public final class BulkImport {
             for (List<Source> set : sets) {
                 uploadSet(set);
             }
+        }
+    }
+
+    /** Profiles and events are one request, since a user's last row decides, or all of its rows are summed. */
+    private void importRows(@Nullable Path incrementDirectory) throws IOException, InterruptedException {
+        TableColumns columns = settings.columns();
+        boolean isRepeatable = sources.stream().allMatch(Source::isRepeatable);
+        // A node writes a replace or sums only after the whole input.
+        if (!settings.replaces() && !columns.rules().hasSums() && needsCheck(false)) {
+            new InputCheck(settings, client.getIdType(), 0)
+                    .checkSets(sources.stream().map(List::of).toList());
+            isChecked = true;
+        }
+        PendingIncrement increment = incrementDirectory == null
+                ? null
+                : PendingIncrement.open(incrementDirectory, client.getClusterId(), columns, sources, warnings);
+        if (increment != null) {
+            settings =
+                    settings.withColumns(columns.withRules(columns.rules().withIncrementId(increment.incrementId())));
+        }
+        if (sources.size() == 1) {
+            Source source = columns.rules().hasSums() ? sources.getFirst() : verifySource(sources.getFirst());
+            sendWithRetries(source.location(), isRepeatable, () -> uploadSource(source, new Bundle()));
+        } else {
+            sendWithRetries(sources.size() + " files", isRepeatable, this::uploadParts);
+        }
+        if (increment != null) {
+            increment.finishImport();
         }
     }
 

@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Writes batches with a few in flight, and blocks while the cluster pushes back. Batches in flight may apply in any order,
- * so they overlap only if they commute: all add, or all remove. One thread at a time may call it.
+ * so they overlap only if they commute: all add, or all remove. Puts and assignments do both. One thread at a time may call it.
  */
 final class BatchSender {
     private static final int MAX_IN_FLIGHT_COUNT = ImportLanes.LANE_COUNT;
@@ -148,7 +148,7 @@ final class BatchSender {
 
     /** Returns whether the batches take effect together at the end, so that an error already describes the whole import. */
     boolean isAtomic() {
-        return options.replaces();
+        return options.isAtomic();
     }
 
     /** Lets the batches in flight end, so that none is still being retried when the client repeats the import. */
@@ -160,6 +160,9 @@ final class BatchSender {
         }
         if (sentCount == 0 || isAtomic()) {
             return "nothing was imported";
+        }
+        if (options.columns().rules().incrementId() != null) {
+            return "a part of the input may be imported; repeat the import within a day, with the same increment_id";
         }
         return (durablePosition == null
                         ? "a part of the input may be imported"

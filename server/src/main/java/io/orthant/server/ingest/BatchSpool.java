@@ -15,7 +15,7 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** A queue of batches that keeps the first few on the heap and the rest in a temporary file. */
-final class BatchSpool implements Closeable {
+final class BatchSpool implements ImportBatch.Sink, Closeable {
     static final String FILE_PREFIX = "import-";
 
     /** Small imports never touch the disk. */
@@ -28,12 +28,18 @@ final class BatchSpool implements Closeable {
 
     private final Disk disk;
     private final String fileName;
+    private final int maxHeapBytes;
     private final Deque<Entry> entries = new ArrayDeque<>();
     private @Nullable OutputFile file;
     private long byteCount;
     private long fileByteCount;
 
     BatchSpool(Disk disk, long importId) {
+        this(disk, importId, MAX_HEAP_BYTES);
+    }
+
+    BatchSpool(Disk disk, long importId, int maxHeapBytes) {
+        this.maxHeapBytes = maxHeapBytes;
         this.disk = disk;
         this.fileName = FILE_PREFIX + importId;
     }
@@ -42,10 +48,24 @@ final class BatchSpool implements Closeable {
         return byteCount;
     }
 
-    void addBatch(ImportBatch batch) throws IOException {
+    /** Appends {@code batch}, and throws {@code internal} if the disk fails or is nearly full. */
+    @Override
+    public void acceptBatch(ImportBatch batch) {
+        try {
+            if (byteCount + batch.updates().getBytes().length > maxHeapBytes
+                    && disk.getFreeBytes() < ImportStage.MIN_FREE_DISK_BYTES) {
+                throw new IOException("less than " + ImportStage.MIN_FREE_DISK_BYTES + " bytes are free");
+            }
+            addBatch(batch);
+        } catch (IOException e) {
+            throw ImportStage.createDiskError(e);
+        }
+    }
+
+    private void addBatch(ImportBatch batch) throws IOException {
         byte[] bytes = batch.updates().getBytes();
         byteCount += bytes.length;
-        if (byteCount <= MAX_HEAP_BYTES) {
+        if (byteCount <= maxHeapBytes) {
             entries.add(new Entry(batch, 0, 0, 0));
             return;
         }

@@ -28,7 +28,6 @@ final class ImportStage implements ImportBatch.Sink, Closeable {
 
     static final String REMOVAL_REMEDY = "; list only the final members, or import the rows without a replace";
 
-    private final Disk disk;
     private final BatchSpool spool;
     private final DenseRegions regions = new DenseRegions();
     private final ClusterAdmin admin;
@@ -47,7 +46,6 @@ final class ImportStage implements ImportBatch.Sink, Closeable {
             boolean replaces,
             ImportBatch.Sink sink) {
         this.replaces = replaces;
-        this.disk = disk;
         this.spool = new BatchSpool(disk, importId);
         this.admin = admin;
         this.bodyByteCount = bodyByteCount;
@@ -63,15 +61,7 @@ final class ImportStage implements ImportBatch.Sink, Closeable {
                     "the first op=remove row of a replace must be within the first " + VALIDATED_BODY_BYTES
                             + " bytes, but is near " + batch.endPosition() + REMOVAL_REMEDY);
         }
-        try {
-            if (spool.getByteCount() + batch.updates().getBytes().length > BatchSpool.MAX_HEAP_BYTES
-                    && disk.getFreeBytes() < MIN_FREE_DISK_BYTES) {
-                throw new IOException("less than " + MIN_FREE_DISK_BYTES + " bytes are free");
-            }
-            spool.addBatch(batch);
-        } catch (IOException e) {
-            throw createDiskError(e);
-        }
+        spool.acceptBatch(batch);
         hasAdds |= batch.hasAdds() && batch.submittedCount() > 0;
         regions.addBatch(batch.updates());
         if (resolvesRemovals) {

@@ -4,6 +4,7 @@ import io.orthant.bitmap.IdInterval;
 import io.orthant.bitmap.expression.TagNames;
 import io.orthant.bitmap.expression.TagSet;
 import io.orthant.bitmap.ids.InvalidRoaringException;
+import io.orthant.bitmap.ids.UpdateBatch;
 import io.orthant.client.ErrorCode;
 import io.orthant.client.OrthantException;
 import io.orthant.client.api.ImportFormat;
@@ -42,6 +43,9 @@ import org.jspecify.annotations.Nullable;
 public final class Importer {
     /** An invalid body of up to this size, as sent, changes nothing. */
     public static final long VALIDATED_BODY_BYTES = ImportStage.VALIDATED_BODY_BYTES;
+
+    /** Sums take some dozens of spools at once. */
+    private static final int SUM_SPOOL_HEAP_BYTES = 128 << 10;
 
     private static final Duration TAG_CHECK_TIMEOUT = Duration.ofSeconds(2);
 
@@ -109,6 +113,10 @@ public final class Importer {
                 }
             }
             ImportBody countedBody = new ImportBody(body);
+            if (options.columns().rules().tagTemplate() != null
+                    && (options.replaces() || options.columns().rules().hasSums())) {
+                return importEvents(countedBody, options, sender);
+            }
             if (!options.replaces()) {
                 List<String> ignoredColumns = readBody(countedBody, options, tag, sender::sendBatch);
                 return createResponse(sender.finishImport(), ignoredColumns, sender);
@@ -126,6 +134,19 @@ public final class Importer {
         }
     }
 
+    private ImportResponse importEvents(ImportBody body, ImportOptions options, BatchSender sender) throws IOException {
+        try (InputStream content = body.openContent();
+                EventLoader loader = new EventLoader(
+                        replaceContext,
+                        options,
+                        sender,
+                        () -> new BatchSpool(
+                                environment.disk(), nextImportId.getAndIncrement(), SUM_SPOOL_HEAP_BYTES))) {
+            List<String> ignoredColumns = readTables(content, options, null, loader);
+            return createResponse(loader.writeSums(), ignoredColumns, sender);
+        }
+    }
+
     /** Returns the tags that the parameters name. */
     private static TagSet getTargets(ImportOptions options, @Nullable String tag) {
         if (options.replacedTags() != null) {
@@ -134,7 +155,9 @@ public final class Importer {
         return tag != null
                 ? TagSet.ofName(tag)
                 : new TagSet(
-                        List.of(),
+                        options.columns().rules().valueColumns().stream()
+                                .map(TagNames::normalize)
+                                .toList(),
                         options.columns().listTagPrefixes().stream()
                                 .map(TagNames::normalizePrefix)
                                 .toList());
@@ -199,21 +222,12 @@ public final class Importer {
                 if (options.replacedTags() != null) {
                     ImportTargets.checkReplacedTags(batch, options.replacedTags());
                 }
-                stage.acceptBatch(batch);
+                stage.acceptBatch(
+                        options.replaces() && !options.columns().rules().isEmpty() ? omitRemovals(batch) : batch);
             };
             List<String> ignoredColumns = List.of();
             switch (format) {
-                case CSV ->
-                    ignoredColumns = openTable(content, TableUsage.CSV_IMPORT, options, tag, checkedStage)
-                            .readRows();
-                case IDS ->
-                    ignoredColumns = openTable(content, TableUsage.ID_IMPORT, options, tag, checkedStage)
-                            .readRows();
-                case PARTS ->
-                    ignoredColumns = TableParts.readParts(
-                            content,
-                            checkedStage,
-                            (part, usage, partSink) -> openTable(part, usage, options, tag, partSink));
+                case CSV, IDS, PARTS -> ignoredColumns = readTables(content, options, tag, checkedStage);
                 case ROARING32, ROARING64 ->
                     new RoaringImportReader(content, options.idScheme(), checkedStage)
                             .readBitmap(Objects.requireNonNull(tag), format == ImportFormat.ROARING64);
@@ -231,6 +245,29 @@ public final class Importer {
             checkHasMembers(stage, options);
             return ignoredColumns;
         }
+    }
+
+    /** Reads a table, a list of IDs or several parts, and returns the names of the ignored columns. */
+    private List<String> readTables(
+            InputStream content, ImportOptions options, @Nullable String tag, ImportBatch.Sink sink)
+            throws IOException {
+        if (options.format() == ImportFormat.PARTS) {
+            return TableParts.readParts(
+                    content, sink, (part, usage, partSink) -> openTable(part, usage, options, tag, partSink));
+        }
+        TableUsage usage = options.format() == ImportFormat.IDS ? TableUsage.ID_IMPORT : TableUsage.CSV_IMPORT;
+        return openTable(content, usage, options, tag, sink).readRows();
+    }
+
+    /** A replace starts from empty tags, so the empty cells of value columns need no update. */
+    private static ImportBatch omitRemovals(ImportBatch batch) {
+        UpdateBatch.Builder additions = new UpdateBatch.Builder();
+        for (UpdateBatch.Cursor update = batch.updates().openCursor(); update.next(); ) {
+            if (update.getKind() != UpdateBatch.Kind.REMOVE) {
+                additions.appendUpdate(update);
+            }
+        }
+        return batch.withUpdates(additions.build());
     }
 
     private static void checkHasMembers(ImportStage stage, ImportOptions options) throws InvalidImportException {

@@ -65,6 +65,11 @@ final class TagReplacer implements ImportBatch.Sink, AutoCloseable {
         sender.sendBatch(batch, (updates, _) -> current.addMembers(updates));
     }
 
+    /** Locks the tags, and throws {@code invalid_request} if one has a member. */
+    void checkTargetsAreEmpty() {
+        awaitResult(provideReplacement().checkTargetsAreEmpty());
+    }
+
     /** Switches the tags to the staged members, and returns the number of pairs in the input. */
     long finishReplacement(boolean allowsShrink) {
         long pairCount = sender.awaitBatches();

@@ -30,7 +30,7 @@ import picocli.CommandLine.Parameters;
 @Command(
         name = "import",
         description = {
-            "Load CSV and Parquet files, ID lists and Roaring bitmaps, also in gzip or zstd. Safe to repeat.",
+            "Load CSV and Parquet files, ID lists and Roaring bitmaps, also in gzip or zstd. Safe to repeat, except after a successful --increment.",
             "A table has the columns user_id, tag and optionally op, unless you name others. A bitmap or a zip entry goes into the tag"
                     + " named like its file, unless you pass --tag."
         })
@@ -50,14 +50,19 @@ public final class ImportCommand implements Callable<Integer> {
             description = "Name each file's tag with this prefix and the file name.")
     private String tagPrefix = "";
 
-    @Option(names = "--id-column", paramLabel = "COLUMN", description = "The column of user IDs. Default: user_id.")
-    private @Nullable String idColumn;
+    @Mixin
+    private RowOptions rows = new RowOptions();
 
     @Option(
-            names = "--tag-columns",
-            paramLabel = "A,B",
-            description = "Make a tag column:value from each value of these columns.")
-    private @Nullable String tagColumns;
+            names = "--increment",
+            description = "Add the sums to the tags' values. After a failure, repeat the command to continue.")
+    private boolean increments;
+
+    @Option(
+            names = "--increment-id",
+            paramLabel = "ID",
+            description = "Like --increment. For a day, commands with this ID and the same input apply once together.")
+    private @Nullable String incrementId;
 
     @Option(
             names = "--format",
@@ -67,7 +72,8 @@ public final class ImportCommand implements Callable<Integer> {
 
     @Option(
             names = "--replace",
-            description = "Replace the members of the tag, or of all tags of --tag-columns, instead of adding to them.")
+            description =
+                    "Replace the members of the tag, or of all tags of the columns or the template, instead of adding to them.")
     private boolean replaces;
 
     @Option(
@@ -104,11 +110,21 @@ public final class ImportCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException, InterruptedException {
+        TableColumns columns = rows.createColumns().withMixedIds(allowsMixedIds);
+        if ((increments || incrementId != null) && (replaces || !columns.rules().hasSums())) {
+            throw new IllegalArgumentException("--increment needs --sum or --count-rows, and excludes --replace");
+        }
+        if (replacedPrefix != null && !columns.rules().isEmpty()) {
+            throw new IllegalArgumentException(
+                    "--replace-prefix takes no option for values, lists or templates; use --replace");
+        }
         ImportSettings settings = new ImportSettings(
                 format,
                 tag,
                 tagPrefix,
-                TableColumns.parse(idColumn, tagColumns).withMixedIds(allowsMixedIds),
+                incrementId == null
+                        ? columns
+                        : columns.withRules(columns.rules().withIncrementId(incrementId)),
                 replaces,
                 allowsEmpty,
                 allowsShrink,
@@ -141,7 +157,8 @@ public final class ImportCommand implements Callable<Integer> {
                         intervalMillis,
                         TimeUnit.MILLISECONDS);
                 if (replace == null) {
-                    bulkImport.importPaths(paths, isInOrder);
+                    bulkImport.importPaths(
+                            paths, isInOrder, increments && incrementId == null ? getProgressDirectory() : null);
                 } else {
                     bulkImport.replacePrefix(paths, replace);
                 }

@@ -91,7 +91,7 @@ final class ParquetProjection {
 
     private boolean canMarkRemoval(SchemaNode.PrimitiveNode leaf, String path) {
         boolean isText = leaf.type() == PhysicalType.BYTE_ARRAY;
-        return switch (IgnoredColumn.classifyName(path, columns.hasTagColumns())) {
+        return switch (IgnoredColumn.classifyName(path, columns.namesTags())) {
             case OTHER -> isText;
             case ATTRIBUTE -> isText && isShort(path) && markerResultsByPath.computeIfAbsent(path, this::mayHoldMarker);
             default -> true;

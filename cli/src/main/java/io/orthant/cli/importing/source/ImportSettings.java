@@ -8,6 +8,8 @@ import io.orthant.server.ingest.format.TableImportReader;
 import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,6 +28,8 @@ public record ImportSettings(
         boolean allowsShrink,
         int parallelism) {
     private static final String BUNDLE_MAGIC = "ORB1";
+    private static final Pattern ROW_PARAMETER = Pattern.compile("\"[^\"]*\"|mode=replace|(with the same )?increment_id"
+            + "|\\b(tag_columns|value_columns|upsert|list_separator|tag_template|sum_column|count_rows|time_zone)\\b");
 
     public ImportSettings {
         if (parallelism < 1 || parallelism > 256) {
@@ -33,6 +37,9 @@ public record ImportSettings(
         }
         if (columns.hasTagColumns() && (tag != null || !tagPrefix.isEmpty())) {
             throw new IllegalArgumentException("--tag-columns names the tags, so it excludes --tag and --tag-prefix");
+        }
+        if (columns.namesTags() && (tag != null || !tagPrefix.isEmpty())) {
+            throw new IllegalArgumentException("--value-columns and --tag-template exclude --tag and --tag-prefix");
         }
         if (tag != null && !tagPrefix.isEmpty()) {
             throw new IllegalArgumentException("--tag and --tag-prefix exclude each other");
@@ -63,7 +70,7 @@ public record ImportSettings(
             case CSV -> format == null && source.isZipEntry() && !source.hasTableExtension();
             case BUNDLE, PARTS -> false;
         };
-        return tag == null && !columns.hasTagColumns() && (needsTag || !tagPrefix.isEmpty());
+        return tag == null && !columns.namesTags() && (needsTag || !tagPrefix.isEmpty());
     }
 
     /** Returns whether a source has no content and names no tag. An empty list that names its tag creates or empties that. */
@@ -104,7 +111,10 @@ public record ImportSettings(
 
     /** Returns the error of a parser with the command's options instead of the request's parameters. */
     public String translateError(String detail) {
-        String translated = detail.replace("allow_empty=true", "--allow-empty")
+        String translated = (columns.rules().isEmpty()
+                        ? detail.replace("list_separator with tag_columns", "--list-separator with --tag-columns")
+                        : translateRowOptions(detail))
+                .replace("allow_empty=true", "--allow-empty")
                 .replace("allow_shrink=true", "--allow-shrink")
                 .replace("allow_mixed_ids=true", "--allow-mixed-ids")
                 .replace("name the tag or the tag columns in the request", "pass --tag or --tag-columns")
@@ -112,6 +122,23 @@ public record ImportSettings(
         return tag == null && columns.idColumn() == null && detail.contains("found no header")
                 ? translated + "; for a list of IDs, pass --tag; for other columns, --id-column and --tag-columns"
                 : translated;
+    }
+
+    /** Replaces the names of the parameters for profiles and events by those of the options, outside quoted values. */
+    public static String translateRowOptions(String detail) {
+        return ROW_PARAMETER.matcher(detail).replaceAll(match -> switch (match.group()) {
+            case "sum_column" -> "--sum";
+            case "mode=replace" -> "--replace";
+            case "with the same increment_id" -> "with the same options and input";
+            case "increment_id" -> "--increment";
+            case String text when text.startsWith("\"") -> Matcher.quoteReplacement(text);
+            default -> "--" + match.group().replace('_', '-');
+        });
+    }
+
+    public ImportSettings withColumns(TableColumns otherColumns) {
+        return new ImportSettings(
+                format, tag, tagPrefix, otherColumns, replaces, allowsEmpty, allowsShrink, parallelism);
     }
 
     /** Returns whether a repeatable source is CSV, Parquet or a list of IDs. */

@@ -54,6 +54,23 @@ public final class TagReplacement {
         });
     }
 
+    /** Fails with {@code invalid_request} if a named tag has a member, which an import of sums must not overwrite unasked. */
+    public CompletableFuture<Void> checkTargetsAreEmpty() {
+        return transaction.measureTargets().thenAccept(ranges -> {
+            for (int index = 0; index < targets.names().size(); index++) {
+                for (TargetSizes range : ranges) {
+                    if (range.currentCounts()[index] > 0) {
+                        throw new OrthantException(
+                                ErrorCode.INVALID_REQUEST,
+                                "the tag " + TagNames.describe(targets.names().get(index))
+                                        + " has members already; pass mode=replace if the input has all of its rows, or"
+                                        + " increment_id if the input has only further rows");
+                    }
+                }
+            }
+        });
+    }
+
     private static OrthantException createShrinkageError(TagSet target, long currentCount, long stagedCount) {
         String text = TagNames.describe(target.streamStrings().findFirst().orElseThrow());
         String name = !target.names().isEmpty()

@@ -11,6 +11,7 @@ import io.orthant.client.ErrorCode;
 import io.orthant.client.OrthantException;
 import io.orthant.client.api.DeleteResponse;
 import io.orthant.client.api.DropResponse;
+import io.orthant.client.api.RowRules;
 import io.orthant.client.api.TableColumns;
 import io.orthant.client.api.UnknownUsersResponse;
 import io.orthant.client.api.UnsuppressResponse;
@@ -132,6 +133,14 @@ public final class WriteEndpoints {
                                 Fields.ALLOW_MIXED_IDS,
                                 Fields.ID_COLUMN,
                                 Fields.TAG_COLUMNS,
+                                Fields.VALUE_COLUMNS,
+                                Fields.UPSERT,
+                                Fields.LIST_SEPARATOR,
+                                Fields.TAG_TEMPLATE,
+                                Fields.SUM_COLUMN,
+                                Fields.COUNT_ROWS,
+                                Fields.TIME_ZONE,
+                                Fields.INCREMENT_ID,
                                 Fields.PRODUCER_ID,
                                 Fields.SEQUENCE),
                         Execution.AUDITED,
@@ -274,6 +283,25 @@ public final class WriteEndpoints {
                 });
     }
 
+    private RowRules getRowRules(Request request) {
+        Parameters parameters = request.getParameters();
+        RowRules rules = new RowRules(
+                TableColumns.parseNames(parameters.find(Fields.VALUE_COLUMNS)),
+                parameters.getOrDefault(Fields.UPSERT, false),
+                parameters.find(Fields.LIST_SEPARATOR),
+                parameters.find(Fields.TAG_TEMPLATE),
+                parameters.find(Fields.SUM_COLUMN),
+                parameters.getOrDefault(Fields.COUNT_ROWS, false),
+                parameters.find(Fields.TIME_ZONE),
+                parameters.find(Fields.INCREMENT_ID));
+        return rules.needsTimeZone()
+                ? rules.withTimeZone(definitions
+                        .readCatalog(QueryEndpoints.getReadOptions(request))
+                        .join()
+                        .getTimeZone())
+                : rules;
+    }
+
     private CompletableFuture<?> importBody(Request request) {
         Parameters parameters = request.getParameters();
         ImportOptions options = new ImportOptions(
@@ -281,7 +309,8 @@ public final class WriteEndpoints {
                 idScheme.get(),
                 parameters.find(Fields.TAG),
                 TableColumns.parse(parameters.find(Fields.ID_COLUMN), parameters.find(Fields.TAG_COLUMNS))
-                        .withMixedIds(parameters.getOrDefault(Fields.ALLOW_MIXED_IDS, false)),
+                        .withMixedIds(parameters.getOrDefault(Fields.ALLOW_MIXED_IDS, false))
+                        .withRules(getRowRules(request)),
                 parameters.find(Fields.IMPORT_MODE) == Fields.ImportMode.REPLACE,
                 ImportTargets.findReplacedTags(
                         parameters.find(Fields.PREFIX),

@@ -57,6 +57,14 @@ public final class Fields {
     public static final Field<Boolean> ALLOW_MIXED_IDS = Field.ofBoolean("allow_mixed_ids");
     public static final Field<String> ID_COLUMN = Field.ofText("id_column");
     public static final Field<String> TAG_COLUMNS = Field.ofText("tag_columns");
+    public static final Field<String> VALUE_COLUMNS = Field.ofText("value_columns");
+    public static final Field<Boolean> UPSERT = Field.ofBoolean("upsert");
+    public static final Field<String> LIST_SEPARATOR = Field.ofText("list_separator");
+    public static final Field<String> TAG_TEMPLATE = Field.ofText("tag_template");
+    public static final Field<String> SUM_COLUMN = Field.ofText("sum_column");
+    public static final Field<Boolean> COUNT_ROWS = Field.ofBoolean("count_rows");
+    public static final Field<String> INCREMENT_ID = Field.ofText("increment_id");
+    public static final Field<String> TIME_ZONE = Field.ofText("time_zone");
 
     public static final Field<Long> AT_ID = new Field<>("at_id", false, JsonValues::readId);
     public static final Field<Long> RANGE_ID = new Field<>("range_id", false, JsonValues::readId);

@@ -34,4 +34,9 @@ public record ImportOptions(
         TagScope scope,
         long clientId,
         BooleanSupplier isAbandoned,
-        Runnable revocationCheck) {}
+        Runnable revocationCheck) {
+    /** Returns whether the input takes effect as a whole, at its end. Sums that are not increments fill empty tags in this way. */
+    public boolean isAtomic() {
+        return replaces || (columns.rules().hasSums() && columns.rules().incrementId() == null);
+    }
+}

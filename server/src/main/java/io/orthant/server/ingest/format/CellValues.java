@@ -25,6 +25,17 @@ final class CellValues {
 
     private CellValues() {}
 
+    /** Returns the spelling of a value in a tag. */
+    static String normalizeValue(String value) {
+        if (value.charAt(0) != '-' && !isDigit(value.charAt(0))) {
+            return value;
+        }
+        String plainNumber = expandExponent(value.toCharArray(), 0, value.length());
+        String plain = plainNumber == null ? value : plainNumber;
+        String shortened = plain.substring(0, findValueEnd(plain.toCharArray(), 0, plain.length()));
+        return shortened.equals("-0") && !plain.equals("-0") ? "0" : shortened;
+    }
+
     /** Returns the end of the value without a fraction of zeros or a time of midnight, which a column's type adds to it. */
     static int findValueEnd(char[] buffer, int start, int end) {
         int integerEnd = findIntegerEnd(buffer, start, end);

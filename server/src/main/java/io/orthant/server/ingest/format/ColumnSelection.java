@@ -9,7 +9,7 @@ import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Checks the parameters {@code id_column} and {@code tag_columns}, and tells which columns they make relevant. */
+/** Checks the parameters that name columns, and tells which columns they make relevant. */
 public final class ColumnSelection {
     private ColumnSelection() {}
 
@@ -17,11 +17,16 @@ public final class ColumnSelection {
     public static boolean isSelected(TableColumns columns, String name) {
         return isIdColumn(columns, name)
                 || Stream.of(
-                                columns.hasTagColumns() ? columns.tagColumns() : TableLayout.TAG_NAMES,
+                                columns.namesTags() ? listInputColumns(columns) : TableLayout.TAG_NAMES,
                                 TableLayout.OP_NAMES)
                         .flatMap(List::stream)
                         .map(TableLayout::normalizeColumnName)
                         .anyMatch(TableLayout.normalizeColumnName(name)::equals);
+    }
+
+    /** Returns the columns that give tags or values. */
+    static List<String> listInputColumns(TableColumns columns) {
+        return columns.rules().isEmpty() ? columns.tagColumns() : new RowMapping(columns).listInputColumns();
     }
 
     public static boolean isIdColumn(TableColumns columns, String name) {
@@ -35,14 +40,27 @@ public final class ColumnSelection {
 
     /** Returns why {@code columns} are invalid, or null. */
     static @Nullable String findProblem(ImportFormat format, @Nullable String tag, TableColumns columns) {
-        if (columns.idColumn() == null && !columns.hasTagColumns()) {
+        if (columns.idColumn() == null
+                && !columns.hasTagColumns()
+                && columns.rules().isEmpty()) {
             return null;
         }
         if (format != ImportFormat.CSV && format != ImportFormat.PARTS) {
-            return "format=" + format.getWireName() + " takes neither id_column nor tag_columns";
+            return "format=" + format.getWireName()
+                    + " takes neither id_column nor tag_columns, nor another parameter for tables";
         }
         if (columns.hasTagColumns() && tag != null) {
             return "tag and tag_columns exclude each other";
+        }
+        if (!columns.rules().isEmpty()) {
+            try {
+                RowMapping _ = new RowMapping(columns);
+            } catch (IllegalArgumentException e) {
+                return e.getMessage();
+            }
+            if (tag != null) {
+                return "tag excludes value_columns and tag_template";
+            }
         }
         List<String> names = new ArrayList<>(columns.tagColumns());
         names.add(columns.getIdColumnName());

@@ -21,7 +21,9 @@ public final class ImportTargets {
         if (problem != null) {
             throw new OrthantException(ErrorCode.INVALID_REQUEST, problem);
         }
-        if (columns.hasTagColumns()) {
+        if (replaces && (columns.rules().upserts() || columns.rules().incrementId() != null)) {
+            problem = "mode=replace excludes upsert and increment_id";
+        } else if (columns.namesTags()) {
             return null;
         } else if (format == ImportFormat.BUNDLE && (tag != null || replaces)) {
             problem =
@@ -67,9 +69,10 @@ public final class ImportTargets {
     /** Throws {@code invalid_request} unless the other parameters fit a replace of a prefix. */
     public static void checkPrefixReplace(
             ImportFormat format, @Nullable String tag, TableColumns columns, boolean replaces) {
-        if (!replaces || tag != null || columns.hasTagColumns()) {
+        if (!replaces || tag != null || columns.namesTags()) {
             throw new OrthantException(
-                    ErrorCode.INVALID_REQUEST, "prefix needs mode=replace, and excludes tag and tag_columns");
+                    ErrorCode.INVALID_REQUEST,
+                    "prefix needs mode=replace, and excludes tag and tag_columns, value_columns and tag_template");
         }
         if (format != ImportFormat.CSV && format != ImportFormat.PARTS && format != ImportFormat.BUNDLE) {
             throw new OrthantException(

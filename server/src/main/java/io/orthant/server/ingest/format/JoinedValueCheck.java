@@ -21,7 +21,7 @@ final class JoinedValueCheck {
     /** @param rows the first rows of the table, with line numbers that start after the header */
     static void checkTagColumns(TableLayout layout, List<CsvRecord> rows) throws InvalidImportException {
         for (int column = 0; column < layout.columnNames().size(); column++) {
-            if (column == layout.tagColumn() || layout.tagPrefixes().containsKey(column)) {
+            if (column == layout.tagColumn() || (layout.tagPrefixes().containsKey(column) && !layout.splitsLists())) {
                 checkColumn(layout, rows, column);
             }
         }
@@ -48,7 +48,7 @@ final class JoinedValueCheck {
                     layout.headerLineCount() + lineNumbersByValue.getOrDefault(lists.getFirst(), 1L),
                     "the value " + TagNames.describe(lists.getFirst())
                             + " is a list of other values of its column, but a cell holds one value; write one row per"
-                            + " value or, if the combination is the tag, join its items with another character, such as +");
+                            + " value, pass list_separator with tag_columns or, if the combination is the tag, join its items with another character, such as +");
         }
     }
 

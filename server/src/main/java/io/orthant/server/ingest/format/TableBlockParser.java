@@ -103,6 +103,9 @@ final class TableBlockParser extends AbstractBaseCsvCallbackHandler<Boolean> {
     private final char[] tagParameterChars;
     private final PairCollector collector = new PairCollector();
 
+    /** Takes the place of {@code collector} if the layout has a mapping. */
+    private final @Nullable MappedRows mappedRows;
+
     /** For each tag column, its prefix followed by the row's value; empty for other columns. */
     private final char[][] columnTags;
 
@@ -137,6 +140,8 @@ final class TableBlockParser extends AbstractBaseCsvCallbackHandler<Boolean> {
         this.scheme = scheme;
         this.layout = layout;
         this.usage = usage;
+        RowMapping mapping = layout.mapping();
+        mappedRows = mapping == null ? null : new MappedRows(layout, mapping);
         maxFieldCount = firstRows.maxFieldCount();
         userIds = new IdTally(firstRows.idShape());
         nestedColumns = layout.columnNames().stream()
@@ -203,7 +208,19 @@ final class TableBlockParser extends AbstractBaseCsvCallbackHandler<Boolean> {
     }
 
     private Result createResult(long lineCount, Outcome outcome, String error) {
-        return new Result(collector.finishBatches(), lineCount, removalCounts, userIds, outcome, error);
+        if (mappedRows == null) {
+            return new Result(collector.finishBatches(), lineCount, removalCounts, userIds, outcome, error);
+        }
+        // After an invalid value the import ends, and the last row may be collected in part.
+        try {
+            if (outcome != Outcome.INVALID_VALUE) {
+                mappedRows.endBatch();
+            }
+        } catch (InvalidImportException e) {
+            return createResult(Math.max(0, lineCount - 1), Outcome.INVALID_VALUE, String.valueOf(e.getMessage()));
+        }
+        List<ImportBatch> batches = outcome == Outcome.INVALID_VALUE ? List.of() : mappedRows.getBatches();
+        return new Result(batches, lineCount, removalCounts, userIds, outcome, error);
     }
 
     @Override
@@ -220,6 +237,9 @@ final class TableBlockParser extends AbstractBaseCsvCallbackHandler<Boolean> {
         Arrays.fill(columnTagLengths, 0);
         quoting.beginRow();
         repeatedHeader.beginRow();
+        if (mappedRows != null) {
+            mappedRows.beginRow();
+        }
     }
 
     @Override
@@ -338,6 +358,10 @@ final class TableBlockParser extends AbstractBaseCsvCallbackHandler<Boolean> {
         if (stringId != null) {
             userIds.addRow(userIdText, getStartingLineNumber());
         }
+        if (mappedRows != null) {
+            mappedRows.collectRow(integerId, stringId);
+            return;
+        }
         long rowUserId = stringId == null ? integerId : collector.internUser(stringId);
         if (tagNumber >= 0) {
             collector.addRow(kind, tagNumber, rowUserId);
@@ -385,6 +409,10 @@ final class TableBlockParser extends AbstractBaseCsvCallbackHandler<Boolean> {
         if (layout.separator() == ';' && CellValues.couldBeThousands(buffer, start, valueEnd, end)) {
             rowError = "the value " + TagNames.describe(new String(buffer, start, end - start))
                     + " could have a decimal point or a thousands separator; write it in plain digits";
+        }
+        if (mappedRows != null) {
+            mappedRows.setCell(column, new String(buffer, start, end - start));
+            return;
         }
         boolean isNegativeZero =
                 valueEnd < end && valueEnd == start + 2 && buffer[start] == '-' && buffer[start + 1] == '0';

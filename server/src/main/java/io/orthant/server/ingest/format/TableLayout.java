@@ -5,6 +5,7 @@ import de.siegmar.fastcsv.reader.CsvReader;
 import de.siegmar.fastcsv.reader.CsvRecord;
 import io.orthant.bitmap.expression.TagNames;
 import io.orthant.client.api.IdType;
+import io.orthant.client.api.RowRules;
 import io.orthant.client.api.TableColumns;
 import io.orthant.server.ingest.batch.InvalidImportException;
 import java.util.ArrayList;
@@ -26,7 +27,9 @@ import org.jspecify.annotations.Nullable;
  * @param columnNames as the header spells them, up to the last column that has a name
  * @param fieldCount that of the header, with the empty fields at its end
  * @param quotedColumns the columns whose names are quoted in the header
- * @param tagPrefixes for each column of {@code tag_columns}, by index, the start of its tags
+ * @param tagPrefixes for each column that gives tags or values, by index, its name in the request and a colon
+ * @param mapping null unless the request has {@link RowRules}
+ * @param inputColumns the index of each column that gives tags or values, in the order of the mapping
  * @param isSingleLine whether the input is one line of comma-separated IDs
  * @param isGenerated whether the header ends with {@link TableImportReader#GENERATED_MARKER}
  */
@@ -39,6 +42,8 @@ record TableLayout(
         int userIdColumn,
         int tagColumn,
         Map<Integer, String> tagPrefixes,
+        @Nullable RowMapping mapping,
+        List<Integer> inputColumns,
         int opColumn,
         boolean isSingleLine,
         boolean isGenerated,
@@ -121,7 +126,10 @@ record TableLayout(
                 + columns.getIdColumnName()
                 + (hasTagParameter
                         ? ""
-                        : " and " + (columns.hasTagColumns() ? String.join(", ", columns.tagColumns()) : "tag"))
+                        : " and "
+                                + (columns.namesTags()
+                                        ? String.join(", ", ColumnSelection.listInputColumns(columns))
+                                        : "tag"))
                 + " before the first row; "
                 + lines.stream()
                         .filter(line -> !line.isBlank())
@@ -140,6 +148,8 @@ record TableLayout(
                 0,
                 ABSENT,
                 Map.of(),
+                null,
+                List.of(),
                 ABSENT,
                 isSingleLine,
                 false,
@@ -170,6 +180,10 @@ record TableLayout(
 
     static boolean isQuotedIn(String line, String field) {
         return !field.isEmpty() && line.contains('"' + field.replace("\"", "\"\"") + '"');
+    }
+
+    boolean splitsLists() {
+        return mapping != null && mapping.getRules().listSeparator() != null;
     }
 
     boolean isIgnored(int column) {
@@ -268,19 +282,20 @@ record TableLayout(
         // A column has one meaning, even if its name is tag or op.
         names.set(userIdColumn, "");
         Map<Integer, String> tagPrefixes = new HashMap<>();
-        for (int index = 0; index < columns.tagColumns().size(); index++) {
-            String name = columns.tagColumns().get(index);
+        List<Integer> inputColumns = new ArrayList<>();
+        for (String name : ColumnSelection.listInputColumns(columns)) {
             int column = findColumn(names, lineNumber, List.of(normalizeColumnName(name)));
             if (column == ABSENT) {
                 throw new InvalidImportException(
                         lineNumber,
                         "the header " + TagNames.describe(line) + " has no column " + TagNames.describe(name));
             }
-            tagPrefixes.put(column, columns.listTagPrefixes().get(index));
+            tagPrefixes.put(column, name + ":");
+            inputColumns.add(column);
             names.set(column, "");
         }
-        int tagColumn = columns.hasTagColumns() ? ABSENT : findColumn(names, lineNumber, TAG_NAMES);
-        if (!columns.hasTagColumns() && hasTagParameter == (tagColumn != ABSENT)) {
+        int tagColumn = columns.namesTags() ? ABSENT : findColumn(names, lineNumber, TAG_NAMES);
+        if (!columns.namesTags() && hasTagParameter == (tagColumn != ABSENT)) {
             throw new InvalidImportException(
                     lineNumber,
                     hasTagParameter
@@ -289,6 +304,13 @@ record TableLayout(
                                     + " has no tag column; add one, or name the tag or the tag columns in the request");
         }
         int opColumn = findColumn(names, lineNumber, OP_NAMES);
+        RowMapping mapping = columns.rules().isEmpty() ? null : new RowMapping(columns);
+        if (mapping != null && opColumn != ABSENT) {
+            throw new InvalidImportException(
+                    lineNumber,
+                    "the header has the column " + TagNames.describe(fields.get(opColumn))
+                            + ", but profiles and events have no op; import the removals separately, or rename that column");
+        }
         List<String> columnNames =
                 fields.stream().limit(names.size()).map(String::strip).toList();
         String header = String.join("\n", lines.subList(0, lineBreakCount + 1));
@@ -305,6 +327,8 @@ record TableLayout(
                 userIdColumn,
                 tagColumn,
                 tagPrefixes,
+                mapping,
+                inputColumns,
                 opColumn,
                 false,
                 header.endsWith(marker),

@@ -1,0 +1,73 @@
+package io.orthant.server.ingest.format;
+
+import io.orthant.bitmap.ids.StringId;
+import io.orthant.server.ingest.batch.ImportBatch;
+import io.orthant.server.ingest.batch.InvalidImportException;
+import io.orthant.server.ingest.batch.RowCollector;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Passes the rows of one block of a table through a {@link RowMapping} into batches. */
+final class MappedRows {
+    private static final int MAX_PAIR_COUNT = 1 << 17;
+    private static final int MAX_TARGET_COUNT = 20_000;
+
+    private final RowMapping mapping;
+    private final boolean allowsDecimalComma;
+
+    /** For each column of the table, its index in {@code cells}, or -1. */
+    private final int[] inputIndexes;
+
+    private final String[] cells;
+    private final List<ImportBatch> batches = new ArrayList<>();
+    private RowCollector collector;
+
+    MappedRows(TableLayout layout, RowMapping mapping) {
+        this.mapping = mapping;
+        allowsDecimalComma = layout.separator() == ';';
+        inputIndexes = new int[layout.columnNames().size()];
+        Arrays.setAll(inputIndexes, column -> layout.inputColumns().indexOf(column));
+        cells = new String[layout.inputColumns().size()];
+        collector = mapping.createCollector();
+    }
+
+    void beginRow() {
+        Arrays.fill(cells, "");
+    }
+
+    void setCell(int column, String text) {
+        cells[inputIndexes[column]] = text;
+    }
+
+    /** @param stringId null if the user is {@code integerId} */
+    void collectRow(long integerId, @Nullable StringId stringId) throws InvalidImportException {
+        try {
+            collector.beginRow(integerId, stringId);
+            mapping.mapRow(cells, allowsDecimalComma, collector);
+        } catch (IllegalArgumentException e) {
+            throw new InvalidImportException(String.valueOf(e.getMessage()));
+        }
+        if (collector.getPairCount() >= MAX_PAIR_COUNT || collector.getTargetCount() >= MAX_TARGET_COUNT) {
+            endBatch();
+        }
+    }
+
+    /** Call it after the last row. */
+    void endBatch() throws InvalidImportException {
+        try {
+            if (collector.getPairCount() > 0) {
+                batches.add(collector.buildBatch());
+            }
+            collector = mapping.createCollector();
+        } catch (IllegalArgumentException e) {
+            throw new InvalidImportException("up to this line, " + e.getMessage());
+        }
+    }
+
+    /** Returns the batches that have ended. */
+    List<ImportBatch> getBatches() {
+        return batches;
+    }
+}
