@@ -1,5 +1,7 @@
 # Throughput on 12 large machines
 
+[The apply lock](apply-lock.md) has replaced the wait of updates for a pass, and [runs](apply-runs.md) their application on the event loop.
+
 ## Problem
 
 With [replica groups](replica-groups.md), `compact` saturated near 1,300 counts/s, where commit 9f7d320 had reached 1,850 on other machines.

@@ -19,7 +19,7 @@ public final class EditSequence {
 
     public static final EditSequence EMPTY = new EditSequence(List.of());
 
-    /** Up to this many edits are sorted at once, which takes 20 bytes for each. */
+    /** Up to this many edits are sorted at once, which takes 28 bytes for each. */
     private static final int MAX_SORTED_EDIT_COUNT = 1 << 16;
 
     private static final int PART_ROWS = RowSet.PART_TILES * IdSet.CHUNK_SIZE;
@@ -132,14 +132,12 @@ public final class EditSequence {
             System.arraycopy(slice.reader.get(), 0, edits, offset, slice.editCount);
             offset += slice.editCount;
         }
-        long[] order = new long[edits.length];
-        Arrays.setAll(order, index -> (long) toRow(edits[index]) << Integer.SIZE | index);
-        Arrays.sort(order);
+        long[] order = EditOrder.sortEdits(edits.length, index -> toRow(edits[index]));
         int[] result = new int[edits.length];
         int count = 0;
         for (int index = 0; index < order.length; index++) {
-            if (index + 1 == order.length || order[index] >>> Integer.SIZE != order[index + 1] >>> Integer.SIZE) {
-                result[count++] = edits[(int) order[index]];
+            if (index + 1 == order.length || EditOrder.getKey(order[index]) != EditOrder.getKey(order[index + 1])) {
+                result[count++] = edits[EditOrder.getIndex(order[index])];
             }
         }
         return Arrays.copyOf(result, count);

@@ -14,9 +14,6 @@ final class PendingEdits {
     /** The kind of an edit that stands for a whole update. Its row is an index into {@link #wholeUpdates}. */
     private static final byte WHOLE_UPDATE = -1;
 
-    private static final int DIGIT_BITS = 10;
-    private static final int DIGIT_MASK = (1 << DIGIT_BITS) - 1;
-
     private record WholeUpdate(UpdateBatch.Kind kind, IdSet rows) {}
 
     private final List<WholeUpdate> wholeUpdates = new ArrayList<>(0);
@@ -75,34 +72,21 @@ final class PendingEdits {
 
     /** Sorts by tag ID, and keeps the order of each tag's edits. */
     void sortByTag() {
-        long[] keys = new long[count];
-        int usedBits = 0;
-        for (int index = 0; index < count; index++) {
-            keys[index] = (long) tagIds[index] << Integer.SIZE | index;
-            usedBits |= tagIds[index];
-        }
-        long[] target = new long[count];
-        int[] offsets = new int[1 << DIGIT_BITS];
-        for (int shift = Integer.SIZE; usedBits != 0; shift += DIGIT_BITS, usedBits >>>= DIGIT_BITS) {
-            distributeKeys(keys, target, shift, offsets);
-            long[] source = keys;
-            keys = target;
-            target = source;
-        }
+        long[] order = EditOrder.sortEdits(count, index -> tagIds[index]);
         int[] sortedRows = new int[count];
         byte[] sortedKinds = new byte[count];
         for (int index = 0; index < count; index++) {
-            tagIds[index] = (int) (keys[index] >>> Integer.SIZE);
-            sortedRows[index] = rows[(int) keys[index]];
-            sortedKinds[index] = kinds[(int) keys[index]];
+            tagIds[index] = EditOrder.getKey(order[index]);
+            sortedRows[index] = rows[EditOrder.getIndex(order[index])];
+            sortedKinds[index] = kinds[EditOrder.getIndex(order[index])];
         }
         rows = sortedRows;
         kinds = sortedKinds;
         if (values != null) {
             for (int index = 0; index < count; index++) {
-                target[index] = values[(int) keys[index]];
+                order[index] = values[EditOrder.getIndex(order[index])];
             }
-            values = target;
+            values = order;
         }
     }
 
@@ -134,20 +118,5 @@ final class PendingEdits {
             }
         }
         writer.applyEdits(edits, start, toIndex);
-    }
-
-    private static void distributeKeys(long[] keys, long[] target, int shift, int[] offsets) {
-        Arrays.fill(offsets, 0);
-        for (long key : keys) {
-            offsets[(int) (key >>> shift) & DIGIT_MASK]++;
-        }
-        for (int digit = 0, offset = 0; digit < offsets.length; digit++) {
-            int digitCount = offsets[digit];
-            offsets[digit] = offset;
-            offset += digitCount;
-        }
-        for (long key : keys) {
-            target[offsets[(int) (key >>> shift) & DIGIT_MASK]++] = key;
-        }
     }
 }

@@ -1,0 +1,32 @@
+# The index of an assigned prefix
+
+## Problem
+
+`assign` puts a user into one tag and removes them from all others with a prefix. It should cost at most three adds, whether the prefix has 50 tags or 30,000. Tags are stored by tag, so
+finding a user's current one means a probe of each.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Probe every tag of the prefix | 30,000 cache misses for a postal code |
+| Store the attribute as a column, and derive the tags | A second kind of tag for counts, files, replaces and exports. Ordinary adds may also give a user two tags of the prefix |
+| Store an index in the files | A format, and replicas would have to agree on when it exists |
+| **An index in memory that the first `assign` builds** | Derived state, so a replica may drop it at any time. 4 bytes per row, and 8 for each further tag of a row |
+
+The serial phase of a [run](apply-runs.md) turns an assignment into removes and one add. So the edit tasks, the edit stream, checkpoints and staged copies know nothing of assignments.
+
+Single edits update the index. Any other change under the prefix, such as a drop or a replace, discards it, which needs no list of cases. The cost is that the next `assign` reads all of the prefix's tags again,
+while the counts on that range wait.
+
+## Cost
+
+`StorageBenchmark --apply`, one thread of a shared machine, 2^21 analyst users, batches of 2,048 random users, median nanoseconds per pair of five rounds:
+
+| Tags under the prefix | `assign` | `add` to the same tags | Ratio | First round, which builds the index and compiles |
+|---|---|---|---|---|
+| 50 | 893 | 694 | 1.3 | 2,371 |
+| 30,000 | 1,585 | 1,139 | 1.4 | 3,415 |
+
+The adds in this table also maintain the index. Against the stream's 583 ns for an add without one, the ratios are 1.5 and 2.7.
+The first version of the benchmark left its adds in place, so later assignments removed their users from more and more tags.
