@@ -38,7 +38,7 @@ I had guessed that replicas would share 70 to 80% of their indexes. At 6 update 
 Storing it for a later version is the planted bug `repeat-shared-at-later-index`, which seed 2 catches.
 
 Only expressions that a node has seen twice are sent, so a workload without repeats sends nothing. At first they went every 50 ms, which took 12% of the CPU time of messages in a
-simulated overload of 24 nodes; now it is 150 ms.
+simulated overload of 24 nodes; with 150 ms it was still 18% on 1,000 nodes that count one expression all the time. So an expression is sent for 0.2 s in every 2 s.
 
 ## The rest of a repeat
 

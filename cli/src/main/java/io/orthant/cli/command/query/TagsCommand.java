@@ -15,7 +15,8 @@ import picocli.CommandLine.Option;
 
 @Command(name = "tags", description = "List tags by name, with their sizes.")
 public final class TagsCommand implements Callable<Integer> {
-    private static final int PAGE_SIZE = 100_000;
+    /** A larger page is faster on an idle cluster, but could time out on a busy one. */
+    private static final int PAGE_SIZE = 25_000;
 
     @Option(names = "--prefix", paramLabel = "PREFIX", description = "Only tags with this prefix.")
     private String prefix = "";

@@ -2,6 +2,7 @@ package io.orthant.server.coordinator.read;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.orthant.bitmap.IdInterval;
 import io.orthant.bitmap.ids.IdSet;
@@ -157,8 +158,8 @@ final class ReadCluster {
 
     double sumCounter(String name) {
         return nodes.stream()
-                .mapToDouble(node ->
-                        node.process().getEnvironment().metrics().counter(name).count())
+                .flatMap(node -> node.process().getEnvironment().metrics().find(name).counters().stream())
+                .mapToDouble(Counter::count)
                 .sum();
     }
 

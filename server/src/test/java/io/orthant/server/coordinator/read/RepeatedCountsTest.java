@@ -100,6 +100,18 @@ class RepeatedCountsTest {
     }
 
     @Test
+    void aFrequentCountIsSharedRarely() {
+        startCluster(1);
+        for (int index = 0; index < 400; index++) {
+            countUsers(drawNode(), "a");
+            simulation.runFor(Duration.ofMillis(10));
+        }
+
+        double receivedCount = cluster.sumCounter("orthant.read.received.counts");
+        assertThat(receivedCount).isPositive().isLessThan(cluster.sumCounter("orthant.read.pass.counts") / 2);
+    }
+
+    @Test
     void aCountOfAPartOfARangeIsNeitherStoredNorReused() {
         startCluster(1);
         IdInterval part = new IdInterval(0, 65_535);

@@ -2,12 +2,19 @@ package io.orthant.server.coordinator.read.repeats;
 
 import io.orthant.bitmap.storage.EditPosition;
 import java.util.Arrays;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** The latest count of one expression on each replica of this node. Any thread may call it. */
 public final class CountHistory {
     /** A row epoch, which is never 0; an edit count; and the dictionary's epoch above the count of a range's rows. */
     static final int WORDS_PER_REPLICA = 3;
+
+    /** The other replicas get an expression's counts for one turn in each period, however often it is asked for. */
+    private static final long SHARING_PERIOD_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+    /** Long enough for all ranges of one frame. */
+    private static final long SHARING_TURN_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
     /** A count of a whole range, and the version that it holds for. */
     record StoredCount(EditPosition position, int dictionaryEpoch, long count) {}
@@ -22,16 +29,26 @@ public final class CountHistory {
     volatile boolean isRepeated;
 
     private long[] words;
+    private long turnStartNanos;
 
     CountHistory(CountKey key, int replicaCount, long now) {
         createdNanos = now;
         lastUseNanos = now;
+        turnStartNanos = now - SHARING_PERIOD_NANOS;
         this.key = key;
         words = new long[WORDS_PER_REPLICA * replicaCount];
     }
 
     public boolean isRepeated() {
         return isRepeated;
+    }
+
+    /** Returns whether a count that is computed {@code now} should be sent to the other replicas. */
+    synchronized boolean takeSharingTurn(long now) {
+        if (isRepeated && now - turnStartNanos >= SHARING_PERIOD_NANOS) {
+            turnStartNanos = now;
+        }
+        return isRepeated && now - turnStartNanos < SHARING_TURN_NANOS;
     }
 
     /** An index may have belonged to another replica, whose row epoch then matches no version of this one. */

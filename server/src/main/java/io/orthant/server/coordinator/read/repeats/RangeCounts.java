@@ -17,12 +17,14 @@ public final class RangeCounts {
     private final CountExchange exchange;
     private final ReadView view;
     private final int replicaIndex;
+    private final long startNanos;
     private final EditPosition position;
     private final int dictionaryEpoch;
     private long[] sharedWords = {};
     private int sharedWordCount;
 
-    RangeCounts(CountExchange exchange, ReadView view, int replicaIndex) {
+    RangeCounts(CountExchange exchange, ReadView view, int replicaIndex, long startNanos) {
+        this.startNanos = startNanos;
         this.exchange = exchange;
         this.view = view;
         this.replicaIndex = replicaIndex;
@@ -44,7 +46,7 @@ public final class RangeCounts {
 
     public void storeCount(CountHistory history, long count) {
         history.storeCount(replicaIndex, new StoredCount(position, dictionaryEpoch, count));
-        if (history.isRepeated) {
+        if (history.takeSharingTurn(startNanos)) {
             if (sharedWordCount == sharedWords.length) {
                 sharedWords =
                         Arrays.copyOf(sharedWords, 2 * sharedWordCount + 16 * Message.RangeCounts.WORDS_PER_COUNT);

@@ -44,7 +44,7 @@ public final class RepeatedCounts {
     /** {@code view} must be leased, and be a version that its replica has published. */
     public RangeCounts openRange(ReadView view) {
         return new RangeCounts(
-                exchange, view, histories.getReplicaIndex(view.descriptor().getRangeId()));
+                exchange, view, histories.getReplicaIndex(view.descriptor().getRangeId()), loop.getNanoTime());
     }
 
     private void removeObsoleteCounts() {
