@@ -74,6 +74,19 @@ Three nodes on two cores, and the Java client with [its retries](client-retry-bu
 The rows are in order of time, and the compiler still took 0.3 to 0.15 cores, which is why goodput rises. Parsing 3,000 requests would take 1.4 cores, so large bodies are refused unparsed.
 That cannot tell ranges apart. It is therefore off while blocked ranges are the only cause, or updates that bypass the window are fast; the first large update of another range can still be refused.
 
+### 32 processes with relays
+
+They shared seven cores, with heaps of 128 MiB, no warm-up and 34 ranges. The Java client sent 20 counts/s, and updates of 500 pairs. This is one run, and the release was not run beside it.
+
+| Phase | Updates/s | Counts |
+|---|---|---|
+| 200 updates/s, right after the load; five windows of 10 s | 0, 3, 11, 8, 20 | Nearly all time out for 20 s; none fails after 40 s |
+| After 27 s more at that rate: 3,000 updates/s for 30 s | 135, 98, 141; only 429 | None fails; p99 1 s |
+| Then 100 updates/s | No failure after 5 s; p99 0.6 to 0.9 s | p99 0.4 to 0.6 s |
+
+An import of 1.4 million pairs succeeded during the overload, in 16 s. The median node had 34 to 38 connections, and under 10,000 parts were resent in all. So the cluster recovers under load,
+but 32 cold JVMs on seven cores serve almost nothing for the first half minute. I guess that their compilers take the cores; it was not profiled.
+
 ## Not covered
 
 Imports and Kafka consumers bypass the queue, because they wait for their batches. Hundreds of consumers that start together on a cold cluster resemble the row with one queue per entry node; that was not run.
