@@ -204,8 +204,7 @@ final class GroupMigration {
             long lastOffset,
             boolean hasSuccessor) {
         List<Update> updates = records.stream()
-                .map(validator::decodeUpdate)
-                .filter(Objects::nonNull)
+                .flatMap(record -> validator.decodeUpdates(record).stream())
                 .toList();
         validator.syncDeadLetters();
         try {

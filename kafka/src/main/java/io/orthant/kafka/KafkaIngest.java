@@ -2,6 +2,8 @@ package io.orthant.kafka;
 
 import io.orthant.client.OrthantClient;
 import io.orthant.client.api.Identity;
+import io.orthant.client.api.RowRules;
+import io.orthant.client.api.TableColumns;
 import io.orthant.server.ingest.batch.IdScheme;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -58,6 +60,7 @@ public final class KafkaIngest {
     /**
      * @param deadLetterFile null stops at the first invalid record
      * @param ignoredFields fields of a record that never make it invalid
+     * @param columns if they name tags, each record is a row of a profile table or an event
      * @param allowsExpiredStart whether a new group may start after offset 0, or at an old record
      * @param allowsCompaction whether topics may be compacted
      * @param allowsAddedPartitions whether to continue if a topic has grown and a partition has lag
@@ -66,6 +69,7 @@ public final class KafkaIngest {
             GroupSettings group,
             @Nullable Path deadLetterFile,
             Set<String> ignoredFields,
+            TableColumns columns,
             boolean stopsAtEnd,
             boolean allowsExpiredStart,
             boolean allowsCompaction,
@@ -111,6 +115,12 @@ public final class KafkaIngest {
         this.settings = settings;
         IdScheme idScheme = IdScheme.of(client.getIdType());
         Identity identity = client.getIdentity();
+        RowRules rules = settings.columns().rules();
+        TableColumns columns = settings.columns()
+                .withRules(
+                        rules.needsTimeZone()
+                                ? rules.withTimeZone(client.getTimeZone().timeZone())
+                                : rules);
         deadLetters = settings.deadLetterFile() == null ? null : new DeadLetterFile(settings.deadLetterFile());
         try {
             group = new KafkaGroup(settings.group(), settings.allowsCompaction());
@@ -123,7 +133,7 @@ public final class KafkaIngest {
                 .filter(metric -> metric.metricName().name().equals("connection-close-total"))
                 .findAny()
                 .orElseThrow();
-        UpdateRecords decoder = new UpdateRecords(idScheme, settings.ignoredFields());
+        UpdateRecords decoder = new UpdateRecords(idScheme, settings.ignoredFields(), columns);
         validator = new RecordValidator(decoder, deadLetters);
         writerServices = new PartitionWriter.Services(
                 sender, topics, validator, idScheme, identity.allowNewUsers() ? null : new UnknownUsers(client));

@@ -4,6 +4,7 @@ import io.orthant.client.api.Update;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
@@ -64,13 +65,17 @@ final class MovedKeyDetector {
     }
 
     private void addUsers(ConsumerRecord<byte[], byte[]> record, Occurrence occurrence) {
-        Update update;
+        List<Update> updates;
         try {
-            update = decoder.decodeUpdate(record.value());
+            updates = decoder.decodeUpdates(record.value());
         } catch (IllegalArgumentException _) {
             // An invalid record changes no user. The partition's owner reports it.
             return;
         }
+        if (updates.isEmpty()) {
+            return;
+        }
+        Update update = updates.getFirst();
         Iterable<?> userIds = update.userIds().length == 0
                 ? update.stringIds()
                 : Arrays.stream(update.userIds()).boxed().toList();

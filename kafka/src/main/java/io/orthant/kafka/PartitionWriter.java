@@ -35,7 +35,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class PartitionWriter {
     /** Reached only when catching up. */
-    private static final int MAX_REQUEST_PAIRS = 20_000;
+    static final int MAX_REQUEST_PAIRS = 20_000;
 
     /** @param unknownUsers null if the token may add users */
     record Services(
@@ -47,17 +47,18 @@ final class PartitionWriter {
 
     /**
      * @param position the one after the record
-     * @param update null for skipped offsets, and for a record that went to the dead-letter file
+     * @param updates empty for skipped offsets, and for a record that went to the dead-letter file
      * @param record kept only if the cluster may still show that it is invalid
      * @param topicCheckNumber see {@link TopicBinding#requestCheck}
      */
     private record Entry(
             PartitionPosition position,
-            @Nullable Update update,
+            List<Update> updates,
             @Nullable ConsumerRecord<byte[], byte[]> record,
             long topicCheckNumber) {
         int getWeight() {
-            return update == null ? 1 : Math.max(1, update.getUserCount());
+            // The updates of a row have one user each.
+            return Math.max(1, updates.size() == 1 ? updates.getFirst().getUserCount() : updates.size());
         }
     }
 
@@ -97,30 +98,31 @@ final class PartitionWriter {
 
     /** @throws IllegalArgumentException if the record is invalid, and cannot be set aside */
     void addRecord(ConsumerRecord<byte[], byte[]> record) {
-        Update update = services.validator().decodeUpdate(record);
+        List<Update> updates = services.validator().decodeUpdates(record);
         long repeatedEndOffset =
                 Math.max(readPosition.resolveRepeatedEndOffset(), highestStartPosition.resolveRepeatedEndOffset());
-        if (isIncrement(update) && record.offset() < repeatedEndOffset) {
+        if (isIncrement(updates) && record.offset() < repeatedEndOffset) {
             services.validator()
                     .setRecordAside(
                             record,
                             "the increment may be applied already, since a seek has moved the group back from offset "
                                     + repeatedEndOffset + "; seek to that offset, or seek with --repeat-increments");
-            update = null;
+            updates = List.of();
         }
-        boolean keepsRecord = update != null
-                && (update.getUserCount() > MAX_REQUEST_PAIRS
+        boolean keepsRecord = !updates.isEmpty()
+                && (updates.getFirst().getUserCount() > MAX_REQUEST_PAIRS
                         || services.unknownUsers() != null
-                        || isIncrement(update));
+                        || isIncrement(updates));
         addEntry(
                 readPosition.advanceTo(
                         record.offset() + 1, record.leaderEpoch().orElse(null), RecordFingerprint.of(record)),
-                update,
+                updates,
                 keepsRecord ? record : null);
     }
 
-    private static boolean isIncrement(@Nullable Update update) {
-        return update != null && update.op() == Update.Op.INCREMENT;
+    /** An increment is always the only update of its record. */
+    private static boolean isIncrement(List<Update> updates) {
+        return updates.size() == 1 && updates.getFirst().op() == Update.Op.INCREMENT;
     }
 
     /**
@@ -132,14 +134,14 @@ final class PartitionWriter {
             addEntry(
                     readPosition.advanceTo(
                             position.offset(), position.leaderEpoch().orElse(null), null),
-                    null,
+                    List.of(),
                     null);
         }
     }
 
     private void addEntry(
-            PartitionPosition position, @Nullable Update update, @Nullable ConsumerRecord<byte[], byte[]> record) {
-        Entry entry = new Entry(position, update, record, services.topics().requestCheck());
+            PartitionPosition position, List<Update> updates, @Nullable ConsumerRecord<byte[], byte[]> record) {
+        Entry entry = new Entry(position, updates, record, services.topics().requestCheck());
         backlog.add(entry);
         backlogWeight += entry.getWeight();
         readPosition = position;
@@ -266,11 +268,10 @@ final class PartitionWriter {
         Map<Overflow, Long> remainingCounts = overflows.stream()
                 .collect(Collectors.groupingBy(overflow -> overflow, HashMap::new, Collectors.counting()));
         for (Entry entry : batch.reversed()) {
-            Update update = entry.update();
-            if (update == null || !isIncrement(update)) {
+            if (!isIncrement(entry.updates())) {
                 continue;
             }
-            for (Overflow increment : listIncrements(update)) {
+            for (Overflow increment : listIncrements(entry.updates().getFirst())) {
                 if (remainingCounts.merge(increment, -1L, Long::sum) >= 0) {
                     try {
                         services.validator().reportOverflow(Objects.requireNonNull(entry.record()), increment);
@@ -329,8 +330,11 @@ final class PartitionWriter {
         }
         userLookup = null;
         for (int index = 0; index < batch.size() && !unknownIds.isEmpty(); index++) {
-            Update update = batch.get(index).update();
-            String cause = update == null ? null : UnknownUsers.findCause(update, unknownIds);
+            String cause = batch.get(index).updates().stream()
+                    .map(update -> UnknownUsers.findCause(update, unknownIds))
+                    .filter(Objects::nonNull)
+                    .findFirst()
+                    .orElse(null);
             if (cause != null) {
                 rejectEntry(index, cause);
             }
@@ -343,7 +347,7 @@ final class PartitionWriter {
         Entry entry = batch.get(index);
         try {
             services.validator().setRecordAside(Objects.requireNonNull(entry.record()), cause);
-            batch.set(index, new Entry(entry.position(), null, null, entry.topicCheckNumber()));
+            batch.set(index, new Entry(entry.position(), List.of(), null, entry.topicCheckNumber()));
         } catch (IllegalArgumentException e) {
             refusal = e;
             batch.subList(index, batch.size()).clear();
@@ -353,11 +357,11 @@ final class PartitionWriter {
     private List<Update> listDueUpdates() {
         List<Update> updates = new ArrayList<>(batch.size());
         for (Entry entry : batch) {
-            Update update = entry.update() == null
-                    ? null
-                    : offsets.omitAppliedUsers(entry.position().offset() - 1, entry.update());
-            if (update != null) {
-                updates.add(update);
+            for (Update update : entry.updates()) {
+                Update due = offsets.omitAppliedUsers(entry.position().offset() - 1, update);
+                if (due != null) {
+                    updates.add(due);
+                }
             }
         }
         return updates;

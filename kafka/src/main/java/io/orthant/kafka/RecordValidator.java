@@ -4,6 +4,7 @@ import io.orthant.client.api.Overflow;
 import io.orthant.client.api.Update;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.List;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -21,14 +22,13 @@ final class RecordValidator {
         this.deadLetters = deadLetters;
     }
 
-    /** Returns null for a record that was set aside. */
-    @Nullable
-    Update decodeUpdate(ConsumerRecord<byte[], byte[]> record) {
+    /** Returns no update for a record that was set aside. */
+    List<Update> decodeUpdates(ConsumerRecord<byte[], byte[]> record) {
         try {
-            return decoder.decodeUpdate(record.value());
+            return decoder.decodeUpdates(record.value());
         } catch (IllegalArgumentException e) {
             setRecordAside(record, String.valueOf(e.getMessage()));
-            return null;
+            return List.of();
         }
     }
 

@@ -5,6 +5,7 @@ import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.JsonToken;
 import io.orthant.bitmap.expression.TagNames;
+import io.orthant.client.api.TableColumns;
 import io.orthant.client.api.Update;
 import io.orthant.server.ingest.batch.IdScheme;
 import io.orthant.server.ingest.format.IgnoredColumn;
@@ -28,20 +29,33 @@ final class UpdateRecords {
     /** Confluent's wire format: a zero byte and a schema ID of four bytes precede the payload. */
     private static final int SCHEMA_REGISTRY_HEADER_BYTES = 5;
 
-    private static final int MAX_CACHED_FIELD_COUNT = 1000;
+    static final int MAX_CACHED_FIELD_COUNT = 1000;
 
     private final Map<String, IgnoredColumn> fieldKinds = new ConcurrentHashMap<>();
     private final IdScheme scheme;
     private final Set<String> ignoredFields;
+    private final @Nullable RowRecords rows;
 
-    /** @param ignoredFields unknown fields that never make a record invalid */
     UpdateRecords(IdScheme scheme, Set<String> ignoredFields) {
+        this(scheme, ignoredFields, TableColumns.DEFAULT);
+    }
+
+    /**
+     * @param ignoredFields unknown fields that never make a record invalid
+     * @param columns if they name tags, each record is a row instead of an update
+     */
+    UpdateRecords(IdScheme scheme, Set<String> ignoredFields, TableColumns columns) {
+        rows = columns.namesTags() ? new RowRecords(columns, scheme, ignoredFields) : null;
         this.scheme = scheme;
         this.ignoredFields = ignoredFields;
     }
 
-    /** @throws IllegalArgumentException with the cause if {@code value} is not a valid update */
-    Update decodeUpdate(byte @Nullable [] value) {
+    /**
+     * Returns the record's update, or those of a row, which all have one user.
+     *
+     * @throws IllegalArgumentException with the cause if {@code value} is invalid
+     */
+    List<Update> decodeUpdates(byte @Nullable [] value) {
         if (value == null) {
             throw new IllegalArgumentException("the value is null");
         }
@@ -55,9 +69,14 @@ final class UpdateRecords {
         }
     }
 
-    private Update decodeJson(byte[] value) {
+    private List<Update> decodeJson(byte[] value) {
         try (JsonParser json = JSON.createParser(value)) {
             check(json.nextToken() == JsonToken.START_OBJECT, "the value is not a JSON object");
+            if (rows != null) {
+                List<Update> updates = rows.readRow(json);
+                check(json.nextToken() == null, "data follows the JSON object");
+                return updates;
+            }
             Update.Op op = null;
             String tag = null;
             boolean hasTag = false;
@@ -139,7 +158,7 @@ final class UpdateRecords {
                 throw createFieldError(
                         "op is " + op.name().toLowerCase(Locale.ROOT) + ", but a removal is marked by", removalField);
             }
-            return update;
+            return List.of(update);
         } catch (IOException e) {
             throw new IllegalArgumentException(
                     "invalid JSON: "
@@ -156,7 +175,7 @@ final class UpdateRecords {
         return kind.contradictsAddition(json.getText());
     }
 
-    private static IllegalArgumentException createFieldError(String problem, String field) {
+    static IllegalArgumentException createFieldError(String problem, String field) {
         return new IllegalArgumentException(problem + " the field " + TagNames.describe(field)
                 + "; if it does not change the meaning, name it in --ignore-field");
     }
@@ -204,7 +223,7 @@ final class UpdateRecords {
         check(count <= MAX_USER_ID_COUNT, "user_ids has more than " + MAX_USER_ID_COUNT + " elements");
     }
 
-    private static long decodeUserId(JsonParser json) throws IOException {
+    static long decodeUserId(JsonParser json) throws IOException {
         long userId = -1;
         if (json.hasToken(JsonToken.VALUE_NUMBER_INT)) {
             userId = json.getLongValue();

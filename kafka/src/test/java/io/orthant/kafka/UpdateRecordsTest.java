@@ -71,6 +71,6 @@ class UpdateRecordsTest {
     }
 
     private Update decodeValue(String value) {
-        return decoder.decodeUpdate(value.replace('`', '"').getBytes(UTF_8));
+        return decoder.decodeUpdates(value.replace('`', '"').getBytes(UTF_8)).getFirst();
     }
 }

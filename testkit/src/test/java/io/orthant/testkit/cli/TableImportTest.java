@@ -61,6 +61,15 @@ class TableImportTest {
     }
 
     @Test
+    void importsEachItemOfAParquetList() throws IOException {
+        assertThat(shell.runScript("$ORTHANT import $TABLES/lists.parquet --tag-columns sports,sizes"))
+                .contains("6 pairs");
+
+        assertThat(client.count("sports:golf AND sizes:7")).isEqualTo(2);
+        assertThat(client.count("\"sports:a,b\" AND sizes:25")).isEqualTo(1);
+    }
+
+    @Test
     void importsParquetWithAnUnnamedColumn() throws IOException {
         shell.runScript("$ORTHANT import $TABLES/unnamed.parquet --tag unnamed");
 
@@ -129,7 +138,7 @@ class TableImportTest {
             $ORTHANT import $TABLES/users.parquet --tag-columns gender # --id-column
             $ORTHANT import $TABLES/users.parquet --tag a # has no column "user_id"
             $ORTHANT delete-users --file $TABLES/users.parquet # has no column "user_id"
-            $ORTHANT import $TABLES/users.parquet --id-column uid --tag-columns devices # is a list
+            $ORTHANT import $TABLES/users.parquet --id-column uid --value-columns devices # is a list
             $ORTHANT import $TABLES/users.parquet --id-column uid --tag-columns age,Age # must be different
             $ORTHANT import $TABLES/types.parquet --id-column rounded --tag-columns uid # scientific notation
             $ORTHANT import $TABLES/types.parquet --id-column huge --tag-columns uid # above the largest ID

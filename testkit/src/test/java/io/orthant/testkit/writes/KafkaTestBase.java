@@ -9,6 +9,7 @@ import io.orthant.client.api.QueryOptions;
 import io.orthant.client.api.StreamChange;
 import io.orthant.client.api.StreamPosition;
 import io.orthant.client.api.StreamSegment;
+import io.orthant.client.api.TableColumns;
 import io.orthant.client.api.Update;
 import io.orthant.kafka.GroupSeeker;
 import io.orthant.kafka.GroupSeeker.Target;
@@ -81,6 +82,7 @@ abstract class KafkaTestBase {
         private StreamSender sender = client::changeStreamsAsync;
         private Path deadLetterFile;
         private Set<String> ignoredFields = Set.of();
+        private TableColumns columns = TableColumns.DEFAULT;
         private boolean allowsExpiredStart;
         private boolean allowsCompaction;
         private boolean allowsAddedPartitions;
@@ -119,6 +121,11 @@ abstract class KafkaTestBase {
 
         Ingest withIgnoredFields(String... fields) {
             ignoredFields = Set.of(fields);
+            return this;
+        }
+
+        Ingest withColumns(TableColumns newColumns) {
+            columns = newColumns;
             return this;
         }
 
@@ -162,6 +169,7 @@ abstract class KafkaTestBase {
                             createGroupSettings(),
                             deadLetterFile,
                             ignoredFields,
+                            columns,
                             stopsAtEnd,
                             allowsExpiredStart,
                             allowsCompaction,

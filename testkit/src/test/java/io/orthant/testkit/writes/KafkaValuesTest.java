@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.orthant.client.ErrorCode;
 import io.orthant.client.OrthantException;
+import io.orthant.client.api.RowRules;
+import io.orthant.client.api.TableColumns;
 import io.orthant.kafka.GroupSeeker.Target;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -47,6 +49,55 @@ class KafkaValuesTest extends KafkaTestBase {
         new Ingest(topic).createSeeker().seekGroup(List.of(), new Target.Earliest(), true);
         ingestToEnd(topic);
         assertThat(client.count("increments == 40 OR increments == 10")).isEqualTo(2);
+    }
+
+    @Test
+    void profileRowsChangeOnlyTheirFields(@TempDir Path directory) throws Exception {
+        String topic = "profiles";
+        produceRecords(
+                topic,
+                "{'uid':21,'land':'DE','hobby':['golf','ski'],'years':30,'other':{'a':1}}",
+                "{'uid':70021,'land':'DE','hobby':'golf','years':'41.5'}",
+                "{'uid':21,'land':'FR','hobby':['judo','ski']}",
+                "{'uid':70021,'land':null,'years':null}",
+                "{'uid':21,'land':'US','years':'old'}",
+                "{'uid':21,'land':'US','op':'d'}");
+        Path deadLetters = directory.resolve("dead-letters.jsonl");
+
+        new Ingest(topic)
+                .withColumns(TableColumns.parse("uid", "land,hobby")
+                        .withRules(RowRules.ofProfiles(List.of("years"), true, null)))
+                .withDeadLetters(deadLetters)
+                .runToEnd();
+
+        assertThat(client.count("land:FR AND years == 30 AND hobby:judo AND hobby:ski AND SUM(land:*, hobby:*) == 3"))
+                .isEqualTo(1);
+        assertThat(client.count("hobby:golf AND NOT years AND NOT ANY(land:*)")).isEqualTo(1);
+        assertThat(Files.readAllLines(deadLetters))
+                .satisfiesExactly(
+                        line -> assertThat(line).contains("is not a number"),
+                        line -> assertThat(line).contains("a removal is marked"));
+    }
+
+    @Test
+    void eventsApplyOnceAfterALostResponse() throws Exception {
+        String topic = "events";
+        produceRecords(
+                topic,
+                "{'user_id':22,'ts':'2027-01-09T23:00:00-02:00','amount':0.1}",
+                "{'user_id':22,'ts':1799539200000,'amount':0.2}",
+                "{'user_id':22,'ts':'2027-01-10','amount':null}");
+        TableColumns columns = TableColumns.DEFAULT.withRules(RowRules.ofEvents("paid:{ts:date}", "amount", false));
+
+        assertThatThrownBy(() -> new Ingest(topic)
+                        .withColumns(columns)
+                        .withSender(interceptUpdates((changes, updates) ->
+                                client.changeStreamsAsync(changes, updates).thenCompose(_ -> createCrash())))
+                        .runToEnd())
+                .hasMessageContaining("crash");
+        new Ingest(topic).withColumns(columns).runToEnd();
+
+        assertThat(client.count("paid:2027-01-10 == 0.3")).isEqualTo(1);
     }
 
     @Test

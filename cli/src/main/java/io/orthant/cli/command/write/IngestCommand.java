@@ -3,6 +3,7 @@ package io.orthant.cli.command.write;
 import io.orthant.cli.command.support.ConnectionOptions;
 import io.orthant.cli.command.support.TextFiles;
 import io.orthant.client.OrthantClient;
+import io.orthant.client.api.TableColumns;
 import io.orthant.kafka.GroupSeeker;
 import io.orthant.kafka.GroupSeeker.Target;
 import io.orthant.kafka.GroupSettings;
@@ -66,7 +67,8 @@ public final class IngestCommand {
             name = "kafka",
             description = {
                 "Apply the records of Kafka topics, in order within each partition.",
-                "A record is JSON: {\"op\": \"add\", \"tag\": \"a\", \"user_ids\": [1, 2]}"
+                "A record is JSON: {\"op\": \"add\", \"tag\": \"a\", \"user_ids\": [1, 2]}",
+                "With --tag-columns, --value-columns or --tag-template, its fields are the columns of a row instead."
             })
     static final class KafkaCommand implements Callable<Integer> {
         @Mixin
@@ -87,6 +89,9 @@ public final class IngestCommand {
                 paramLabel = "NAME",
                 description = "A field that does not change a record's meaning, such as a timestamp. Repeatable.")
         private List<String> ignoredFields = List.of();
+
+        @Mixin
+        private RowOptions rows = new RowOptions();
 
         @Option(names = "--stop-at-end", description = "Exit once the assigned partitions have no more records.")
         private boolean stopsAtEnd;
@@ -111,10 +116,16 @@ public final class IngestCommand {
 
         @Override
         public Integer call() throws IOException {
+            TableColumns columns = rows.createColumns();
+            if (columns.idColumn() != null && !columns.namesTags()) {
+                throw new IllegalArgumentException(
+                        "--id-column needs --tag-columns, --value-columns or --tag-template");
+            }
             KafkaIngest.Settings settings = new KafkaIngest.Settings(
                     group.createSettings(topics),
                     deadLetterFile,
                     Set.copyOf(ignoredFields),
+                    columns,
                     stopsAtEnd,
                     allowsExpiredStart,
                     allowsCompaction,

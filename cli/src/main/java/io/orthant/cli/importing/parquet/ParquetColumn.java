@@ -11,6 +11,7 @@ import dev.hardwood.row.PqStruct;
 import dev.hardwood.schema.SchemaNode;
 import io.orthant.client.api.TableColumns;
 import io.orthant.server.ingest.format.ColumnSelection;
+import io.orthant.server.ingest.format.RowMapping;
 import java.math.BigDecimal;
 import java.time.Duration;
 import java.time.Period;
@@ -18,6 +19,7 @@ import java.util.HashMap;
 import java.util.Locale;
 import java.util.Map;
 import java.util.StringJoiner;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,13 +39,20 @@ record ParquetColumn(
         REPEATED_TEXT,
         /** A struct or a map, which is ignored but can mark a removal. */
         NESTED,
+        /** A list of the values of a tag column. */
+        LIST,
         FLOAT16,
         OTHER
     }
 
     static ParquetColumn of(int index, SchemaNode node, TableColumns columns) {
         if (!(node instanceof SchemaNode.PrimitiveNode field)) {
-            return new ParquetColumn(index, Kind.NESTED, false, false, Map.of());
+            return new ParquetColumn(
+                    index,
+                    ParquetProjection.isTagList(node, columns) ? Kind.LIST : Kind.NESTED,
+                    false,
+                    false,
+                    Map.of());
         }
         boolean isIdColumn = ColumnSelection.isIdColumn(columns, field.name());
         LogicalType type = field.logicalType();
@@ -85,6 +94,11 @@ record ParquetColumn(
             }
             case REPEATED_TEXT -> appendRepeatedText(row, csv);
             case NESTED -> csv.appendText(formatNested(row.getValue(index)).getBytes(UTF_8));
+            case LIST ->
+                csv.appendText(row.getList(index).values().stream()
+                        .map(this::formatValue)
+                        .collect(Collectors.joining(RowMapping.ITEM_SEPARATOR))
+                        .getBytes(UTF_8));
             case FLOAT16, OTHER ->
                 csv.appendText(formatValue(row.getValue(index)).getBytes(UTF_8));
         }

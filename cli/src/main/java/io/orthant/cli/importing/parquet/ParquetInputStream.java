@@ -13,6 +13,7 @@ import io.orthant.bitmap.expression.TagNames;
 import io.orthant.client.api.TableColumns;
 import io.orthant.server.ingest.batch.InvalidImportException;
 import io.orthant.server.ingest.format.ColumnSelection;
+import io.orthant.server.ingest.format.RowMapping;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -87,6 +88,9 @@ public final class ParquetInputStream extends GeneratedInputStream {
                     .forEach(field -> csv.appendColumnName(
                             readFields.contains(field)
                                     ? ColumnSelection.resolveName(field.name(), fields.indexOf(field))
+                                            + (ParquetProjection.isTagList(field, columns)
+                                                    ? RowMapping.ITEM_SEPARATOR
+                                                    : "")
                                     : field.name(),
                             ColumnSelection.isIdColumn(columns, field.name())));
             csv.endHeader();

@@ -55,10 +55,23 @@ final class ParquetProjection {
         return String.join(".", chunk.pathInSchema().elements());
     }
 
+    /** Returns whether {@code field} is a tag column that holds lists of plain values. */
+    static boolean isTagList(SchemaNode field, TableColumns columns) {
+        return field instanceof SchemaNode.GroupNode group
+                && group.isList()
+                && group.getListElement() instanceof SchemaNode.PrimitiveNode
+                && ColumnSelection.isTagColumn(columns, field.name());
+    }
+
     /** Returns the dotted paths of the leaves of a top-level field that are read. */
     List<String> listPaths(SchemaNode field) {
         if (!ColumnSelection.isSelected(columns, field.name())) {
             return listMarkerPaths(field, field.name()).toList();
+        }
+        if (isTagList(field, columns)) {
+            return chunksByPath.keySet().stream()
+                    .filter(path -> path.startsWith(field.name() + "."))
+                    .toList();
         }
         if (!(field instanceof SchemaNode.PrimitiveNode) || field.maxRepetitionLevel() > 0) {
             throw new IllegalArgumentException(

@@ -29,6 +29,12 @@ public final class ColumnSelection {
         return columns.rules().isEmpty() ? columns.tagColumns() : new RowMapping(columns).listInputColumns();
     }
 
+    public static boolean isTagColumn(TableColumns columns, String name) {
+        return columns.tagColumns().stream()
+                .map(TableLayout::normalizeColumnName)
+                .anyMatch(TableLayout.normalizeColumnName(name)::equals);
+    }
+
     public static boolean isIdColumn(TableColumns columns, String name) {
         return TableLayout.normalizeColumnName(name).equals(TableLayout.normalizeColumnName(columns.getIdColumnName()));
     }

@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  * @param fieldCount that of the header, with the empty fields at its end
  * @param quotedColumns the columns whose names are quoted in the header
  * @param tagPrefixes for each column that gives tags or values, by index, its name in the request and a colon
- * @param mapping null unless the request has {@link RowRules}
+ * @param mapping null unless the request has {@link RowRules}, or {@link RowMapping#ITEM_SEPARATOR} in the header marks a column of lists
  * @param inputColumns the index of each column that gives tags or values, in the order of the mapping
  * @param isSingleLine whether the input is one line of comma-separated IDs
  * @param isGenerated whether the header ends with {@link TableImportReader#GENERATED_MARKER}
@@ -304,12 +304,13 @@ record TableLayout(
                                     + " has no tag column; add one, or name the tag or the tag columns in the request");
         }
         int opColumn = findColumn(names, lineNumber, OP_NAMES);
-        RowMapping mapping = columns.rules().isEmpty() ? null : new RowMapping(columns);
+        boolean hasTypedLists = columns.hasTagColumns() && line.contains(RowMapping.ITEM_SEPARATOR);
+        RowMapping mapping = columns.rules().isEmpty() && !hasTypedLists ? null : new RowMapping(columns);
         if (mapping != null && opColumn != ABSENT) {
             throw new InvalidImportException(
                     lineNumber,
                     "the header has the column " + TagNames.describe(fields.get(opColumn))
-                            + ", but profiles and events have no op; import the removals separately, or rename that column");
+                            + ", but values, lists and events take no op; import the removals separately, or rename that column");
         }
         List<String> columnNames =
                 fields.stream().limit(names.size()).map(String::strip).toList();
