@@ -23,16 +23,17 @@ That was not built.
 
 ## String IDs
 
-A CSV file of 11 million pairs into one node, in CPU seconds of the node:
+A CSV file of 11 million pairs into one node on 2 cores, in CPU seconds of the node:
 
 | IDs | New users, grouped by user | The same pairs, shuffled | The first file again |
 |---|---|---|---|
-| Dense integers | 19.0 | 8.5 | 5.7 |
-| UUIDs, before | 58.3 | 53.3 | |
-| UUIDs, after, on other cores | 52.9 | 48.5 | 26.8 |
+| Dense integers | 16.3 | 7.9 | 5.3 |
+| UUIDs, before | 39.7 | 48.7 | 29.7 |
+| UUIDs, after | 36.1 | 28.8 | 18.5 |
 
-The first column includes the JIT's warm-up. The changes were a digest per thread, one sort of a batch's users instead of one per tag, and dictionary searches in groups just before their use. Their gain
-of a tenth is within the noise of this method.
+So UUIDs cost 2.2 to 3.6 times as much. The first column includes the JIT's warm-up. The changes were a digest per thread, one sort of a batch's users instead of one per tag, and dictionary searches in groups
+just before their use. They were not measured one by one, and the later build has other changes of the store too. Under a heavier load of the machine, the two builds took 53 and 49 s for the shuffled file.
+The profile is now flat: reading and sorting the CSV rows takes 38%, applying 19%, and checkpoints 12%, and no method takes more than 5%.
 
 A pair still carries its whole string through the log, and each replica hashes it and searches the dictionary for it. A [table of users in the batch](string-ids.md#known-cost) would do that once per user and batch.
 It was not built: it helps only input that is grouped by user, and every reader of a batch would have to resolve its indexes.
