@@ -1,5 +1,7 @@
 # Evaluating resident tags
 
+[planner.md](planner.md) replaces the plans, steps and windows of this design. Its loops remain.
+
 ## Problem and roofline
 
 The [first evaluator](evaluator.md) read chunks through cursors over four storage layers. With one flat copy of each tag, its tables, recorded programs
