@@ -74,6 +74,9 @@ Three nodes on two cores, and the Java client with [its retries](client-retry-bu
 The rows are in order of time, and the compiler still took 0.3 to 0.15 cores, which is why goodput rises. Parsing 3,000 requests would take 1.4 cores, so large bodies are refused unparsed.
 That cannot tell ranges apart. It is therefore off while blocked ranges are the only cause, or updates that bypass the window are fast; the first large update of another range can still be refused.
 
+A second run first measured 391 requests/s in a ramp, and then served 488 at twice and 503 at five times that. Five seconds after each overload, the p99 was 36 and 26 ms, with no error.
+The clients' budget and the nodes' admission were not measured separately.
+
 ### 32 processes with relays
 
 They shared seven cores, with heaps of 128 MiB, no warm-up and 34 ranges. The Java client sent 20 counts/s, and updates of 500 pairs. This is one run, and the release was not run beside it.
