@@ -13,6 +13,7 @@ import io.orthant.bitmap.rows.RowSet;
 import io.orthant.bitmap.values.ValueEditor;
 import io.orthant.bitmap.values.ValueSequence;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Supplier;
@@ -135,6 +136,16 @@ final class PageWriter {
     /** Replaces a tag with the members and values of another one, and shares their block. */
     void copyTag(int sourceId, int targetId) {
         long handle = directory.getHandle(sourceId);
+        if (Blocks.getEncoding(handle) == Blocks.INLINE) {
+            // Opening the target may move the page of the source.
+            long sourceRows = Slots.getInlineAddress(directory.findSlot(sourceId), handle);
+            long[] rows = new long[Slots.getInlineCount(handle)];
+            Arrays.setAll(rows, index -> Memory.getInt(sourceRows, index));
+            openTag(targetId);
+            setInlineRows(rows);
+            finishReplacement();
+            return;
+        }
         if (Blocks.getBlock(handle) != 0) {
             Blocks.retain(heap, handle);
         } else {
@@ -381,7 +392,10 @@ final class PageWriter {
             setBlock(BlockCodec.encode(heap, rows));
             return;
         }
-        long[] inlineRows = rows.collectRows().toArray();
+        setInlineRows(rows.collectRows().toArray());
+    }
+
+    private void setInlineRows(long[] inlineRows) {
         Blocks.release(heap, Slots.getHandle(slot));
         long address = resizeInlineRows(inlineRows.length);
         for (int index = 0; index < inlineRows.length; index++) {

@@ -264,6 +264,10 @@ public final class RangeVersion {
                 tagId != TagDictionary.NO_TAG;
                 tagId = content.directory.findNextTag(tagId + 1)) {
             TagKey key = TagKey.of(content.names, tagId);
+            // These are ReplacementSets. Release 0.3.0 has also recorded the known users of the input there.
+            if (key.isInternal() && key.getName().length > 1 && key.getName()[1] == 1) {
+                continue;
+            }
             RowSet rows = rowFilter.apply(content.readRows(tagId));
             if ((!key.isInternal() && ownsTag(key)) || rows.countRows(0) > 0) {
                 long digest = ValueTags.digestValues(content, tagId, rows, pause);

@@ -5,7 +5,10 @@ package io.orthant.bitmap.storage;
  * input may arrive after them.
  */
 public interface ReplacementSets {
-    /** Names the users of the input. One who is removed from the target again still becomes known. */
+    /** Starts the name of each set. It starts with U+0001, as no valid tag name does. */
+    String getAuxiliaryPrefix();
+
+    /** Names the users of the input that were unknown at its arrival. One who is removed from the target again still becomes known. */
     String getNewUsersTag();
 
     /** Names the users who were removed from {@code tag} or got a value put; for the empty name, the deleted users. */

@@ -20,6 +20,9 @@ final class StagedInput {
     private final ReplacementSets sets;
     private final List<String> assignedPrefixes;
 
+    /** Whether an update has concerned a target. Mostly none has, and no set of a single tag needs a lookup. */
+    private final boolean hasTagSets;
+
     StagedInput(RangeContent content, ReplacementSets sets) {
         this.content = content;
         this.sets = sets;
@@ -29,28 +32,48 @@ final class StagedInput {
                 .mapToObj(tagId ->
                         TagKey.of(content.names, tagId).toLiveKey().toString().substring(start.length()))
                 .toList();
+        TagKey setsKey = TagKey.of(sets.getAuxiliaryPrefix()).toStagedKey();
+        int newUsersId = findCopyId(sets.getNewUsersTag());
+        int deletedUsersId = findCopyId(sets.getMaskTag(UpdateBatch.NO_TAG));
+        hasTagSets =
+                content.streamIds(setsKey, setsKey).anyMatch(tagId -> tagId != newUsersId && tagId != deletedUsersId);
     }
 
     /** {@code batch} has only {@code ADD} and {@code PUT}. */
     void stageInput(UpdateBatch batch) {
         PageWriter writer = content.getWriter();
+        NewUsers newUsers = new NewUsers(content);
         try (TagDictionary.Pin pin = content.names.pinIds()) {
-            for (UpdateBatch.Cursor update = content.toRows(batch).openCursor(); update.next(); ) {
+            UpdateBatch rowBatch = content.toRows(batch);
+            IdSet deletedUsers = readCopy(sets.getMaskTag(UpdateBatch.NO_TAG)).collectRows();
+            for (UpdateBatch.Cursor update = rowBatch.openCursor(); update.next(); ) {
                 String tag = update.getTag();
-                RowSet users = RowSet.of(update.getIds()).subtract(readCopy(sets.getMaskTag(UpdateBatch.NO_TAG)));
-                IdSet rows = users.subtract(readCopy(sets.getMaskTag(tag))).collectRows();
-                writer.editTag(
-                        StagedTags.provideCopyId(pin, sets.getNewUsersTag()), users.collectRows()::openCursor, true);
+                IdSet users = IdSets.subtract(IdSets.collect(update.getIds()), deletedUsers);
+                newUsers.collectRows(users.openCursor());
+                IdSet rows = hasTagSets
+                        ? RowSet.of(users)
+                                .subtract(readCopy(sets.getMaskTag(tag)))
+                                .collectRows()
+                        : users;
                 int copyId = StagedTags.provideCopyId(pin, tag);
-                List<String> prefixes =
-                        assignedPrefixes.stream().filter(tag::startsWith).toList();
+                List<String> prefixes = hasTagSets
+                        ? assignedPrefixes.stream().filter(tag::startsWith).toList()
+                        : List.of();
                 if (update.getKind().hasValues()
                         || !prefixes.isEmpty()
-                        || content.hasTag(findCopyId(sets.getIncrementsTag(tag)))) {
+                        || (hasTagSets && content.hasTag(findCopyId(sets.getIncrementsTag(tag))))) {
                     stageValues(update, rows, prefixes, copyId);
-                } else {
+                } else if (content.hasTag(copyId)) {
                     writer.editTag(copyId, rows::openCursor, true);
+                } else {
+                    // One record instead of one per row, which would push the ordinary edits out of the edit stream.
+                    writer.replaceTag(copyId, RowSet.of(rows));
+                    writer.addedPairCount += rows.getCardinality();
                 }
+            }
+            IdSet unknownUsers = newUsers.takeRows();
+            if (!unknownUsers.isEmpty()) {
+                writer.editTag(StagedTags.provideCopyId(pin, sets.getNewUsersTag()), unknownUsers::openCursor, true);
             }
         }
     }

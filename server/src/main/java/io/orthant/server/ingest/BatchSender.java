@@ -42,6 +42,9 @@ final class BatchSender {
     /** The node that receives an import is charged for all replicas, which apply its batches without a limit. */
     private static final int REPLICA_COUNT = 3;
 
+    /** A replace also switches its copies, and its ranges then rewrite their files; see journal/replace-prefix.md. */
+    private static final int REPLACE_COST_FACTOR = 4;
+
     /** With the longest names, this many fit one query. */
     private static final int MAX_REMOVAL_TAG_COUNT = 2000;
 
@@ -94,7 +97,8 @@ final class BatchSender {
                         && !batch.commutesWith(pendingBatches.getLast().batch()))) {
             awaitOldestBatch();
         }
-        account.awaitTurn(REPLICA_COUNT * batch.estimateCostNanos()).join();
+        account.awaitTurn(REPLICA_COUNT * batch.estimateCostNanos() * (isAtomic() ? REPLACE_COST_FACTOR : 1))
+                .join();
         pendingBatches.add(new Pending(
                 batch,
                 submitBatch(

@@ -20,7 +20,7 @@ public record TagChange(long operationId, TagSet targets, boolean addsUsers) imp
         return new TagSwitch(targets, getNewUsersTag(), addsUsers);
     }
 
-    /** A replace keeps its auxiliary sets of users as staged copies with this prefix, which no valid tag name has. */
+    @Override
     public String getAuxiliaryPrefix() {
         return "\u0001" + operationId + "/";
     }
