@@ -1,5 +1,7 @@
 # Many waiting drops of 1,000 names stalled unrelated updates
 
+The case that is still open below was [fixed later](tag-intervals.md#known-issues).
+
 **Found by** an independent tester (a model), area `server fixes`. The case with a shared name beside an open replace is a regression of ef683ab1; the others are older.
 
 **How it showed.** With 200 waiting drops of 1,000 names, updates took up to 5 s, and some failed with 503 or 504.

@@ -1,5 +1,7 @@
 # A retention rule over many tags dropped nothing, and ended nodes
 
+[Intervals of tags](tag-intervals.md) supersede the shared maps, and shrink the drops of adjacent tags.
+
 Found by an independent tester (a model), area `core`, on real processes: 60,000 idle tags, each with users in one of 150 ranges, and heaps of 256 MiB.
 No tag was dropped, ranges lost their leaders, and nodes ended with `OutOfMemoryError`, also after restarts.
 

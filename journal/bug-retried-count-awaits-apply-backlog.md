@@ -1,5 +1,7 @@
 # A retried count waits for the apply backlog of a prefix replace (open)
 
+Since [intervals of tags](tag-intervals.md#known-issues), only `Resolve` visits every tag.
+
 **Found by** the developer (a model) who examined [the staged copies of a prefix replace](bug-staged-copies-not-charged.md).
 
 **How it shows.** During a replace of a prefix with many tags, a few counts of another tag take seconds, or time out. No answer was wrong.

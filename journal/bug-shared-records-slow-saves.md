@@ -1,5 +1,7 @@
 # Saves were slow once ranges held thousands of records
 
+Superseded by the [tree of records](tag-intervals.md#records), which also shares records between ranges that differ.
+
 **Found by** an independent tester (a model), area `heap fixes`. It is a regression of 8bf8af6d, which [shares equal maps of records](bug-retention-drop-exhausts-heap.md) between ranges.
 
 **How it showed.** With 3,000 records in 64 ranges on one node, 200 saves by 8 clients took two to four times as long as before.

@@ -1,4 +1,6 @@
-# The staged copies of a prefix replace are not charged (open)
+# The staged copies of a prefix replace are not charged
+
+Fixed by [intervals of tags](tag-intervals.md): a copy now appears with its first member, whose batch is charged.
 
 **Found by** the developer (a model) of [the budget for removal masks](bug-removal-masks-unbudgeted.md).
 

@@ -280,6 +280,8 @@ An index from user to tags would store each pair twice, which the memory target 
 
 ## Staged operations
 
+Layers, redo lists and selections were not built. [tag-intervals.md](tag-intervals.md) and [replace-prefix.md](replace-prefix.md) say why, and what was.
+
 Today a staged copy is a second name, a replace keeps a mask per tag, and each range records each name. Masks cannot express an increment or an `assign` that arrives before the input does.
 
 - A **layer** is a second directory with the same tag IDs. A query that must read a staged version looks targets up in the layer. A switch moves handles, and copies only inline rows.
