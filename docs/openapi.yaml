@@ -120,6 +120,89 @@ paths:
               schema: { $ref: "#/components/schemas/Breakdown" }
         default: { $ref: "#/components/responses/Problem" }
 
+  /v1/aggregate:
+    post:
+      operationId: getAggregate
+      tags: [Queries]
+      summary: Summarize the values of an audience's users
+      x-role: count
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              allOf:
+                - $ref: "#/components/schemas/QueryFields"
+                - type: object
+                  required: [expression, value]
+                  properties:
+                    expression: { $ref: "#/components/schemas/Expression" }
+                    value: { type: string, description: "A tag or a `SUM(...)`, as in an expression." }
+                    bounds: { type: array, maxItems: 200, items: { type: [number, string] }, description: The ascending bounds of a histogram. }
+      responses:
+        "200":
+          description: Success.
+          content:
+            application/json:
+              schema: { $ref: "#/components/schemas/Aggregate" }
+        default: { $ref: "#/components/responses/Problem" }
+
+  /v1/crosstab:
+    post:
+      operationId: getCrosstab
+      tags: [Queries]
+      summary: Count an audience's users in each cell of two or three dimensions
+      x-role: count
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              allOf:
+                - $ref: "#/components/schemas/QueryFields"
+                - type: object
+                  required: [expression, dimensions]
+                  properties:
+                    expression: { $ref: "#/components/schemas/Expression" }
+                    dimensions: { type: array, minItems: 2, maxItems: 3, items: { $ref: "#/components/schemas/Dimension" } }
+                    value: { type: string, description: "A tag or a `SUM(...)`, as in an expression." }
+      responses:
+        "200":
+          description: Success.
+          content:
+            application/json:
+              schema: { $ref: "#/components/schemas/Crosstab" }
+        default: { $ref: "#/components/responses/Problem" }
+
+  /v1/users/lookup:
+    post:
+      operationId: lookUpUser
+      tags: [Queries]
+      summary: Return one user's tags and values, and which operands of an expression it matches
+      x-role: export
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              allOf:
+                - $ref: "#/components/schemas/CommonFields"
+                - type: object
+                  required: [user_id]
+                  properties:
+                    user_id: { $ref: "#/components/schemas/UserId" }
+                    prefix: { type: string }
+                    expression: { $ref: "#/components/schemas/Expression" }
+                    allow_unknown_tags: { type: boolean, default: false }
+                    today: { $ref: "#/components/schemas/Today" }
+      responses:
+        "200":
+          description: Success.
+          content:
+            application/json:
+              schema: { $ref: "#/components/schemas/User" }
+        default: { $ref: "#/components/responses/Problem" }
+
   /v1/tags:
     get:
       operationId: listTags
@@ -1435,6 +1518,73 @@ components:
         unknown_tags: { $ref: "#/components/schemas/UnknownTags" }
         missing_days: { $ref: "#/components/schemas/MissingDays" }
         today: { $ref: "#/components/schemas/Today" }
+    Aggregate:
+      type: object
+      required: [count, sum]
+      description: The strings are decimals. The extremes and the mean are absent if `count` is 0.
+      properties:
+        count: { $ref: "#/components/schemas/Size" }
+        sum: { type: string }
+        minimum: { type: string }
+        maximum: { type: string }
+        mean: { type: string, description: Rounded to 6 decimal places. }
+        histogram:
+          type: array
+          description: The users below the first bound, and then from each bound to below the next.
+          items: { $ref: "#/components/schemas/Size" }
+        unverified_tags: { $ref: "#/components/schemas/UnverifiedTags" }
+        unknown_tags: { $ref: "#/components/schemas/UnknownTags" }
+        missing_days: { $ref: "#/components/schemas/MissingDays" }
+        today: { $ref: "#/components/schemas/Today" }
+    Dimension:
+      type: object
+      description: Either `prefix` or `expressions`.
+      properties:
+        prefix: { type: string }
+        expressions: { type: [array, "null"], items: { $ref: "#/components/schemas/NamedExpression" } }
+    NamedExpression:
+      type: object
+      required: [expression]
+      properties:
+        name: { type: string, description: The label; by default the expression. }
+        expression: { $ref: "#/components/schemas/Expression" }
+    Crosstab:
+      type: object
+      required: [labels, counts]
+      description: One cell for each combination of labels. The label of the last dimension varies fastest.
+      properties:
+        labels: { type: array, items: { type: array, items: { type: string } } }
+        counts: { type: array, items: { $ref: "#/components/schemas/Size" } }
+        sums: { type: array, items: { type: string }, description: "Decimals, if the request has a `value`." }
+        unverified_tags: { $ref: "#/components/schemas/UnverifiedTags" }
+        unknown_tags: { $ref: "#/components/schemas/UnknownTags" }
+        missing_days: { $ref: "#/components/schemas/MissingDays" }
+        today: { $ref: "#/components/schemas/Today" }
+    User:
+      type: object
+      required: [known, suppressed, tags]
+      properties:
+        known: { type: boolean }
+        suppressed: { type: boolean }
+        tags: { type: array, items: { $ref: "#/components/schemas/TagValue" } }
+        matches: { type: boolean, description: Whether the request's expression selects the user. }
+        operands: { type: array, items: { $ref: "#/components/schemas/OperandMatch" } }
+        unverified_tags: { $ref: "#/components/schemas/UnverifiedTags" }
+        unknown_tags: { $ref: "#/components/schemas/UnknownTags" }
+        missing_days: { $ref: "#/components/schemas/MissingDays" }
+        today: { $ref: "#/components/schemas/Today" }
+    TagValue:
+      type: object
+      required: [tag, value]
+      properties:
+        tag: { $ref: "#/components/schemas/Tag" }
+        value: { type: string, description: A decimal. }
+    OperandMatch:
+      type: object
+      required: [expression, matches]
+      properties:
+        expression: { $ref: "#/components/schemas/Expression" }
+        matches: { type: boolean }
     TagCount:
       type: object
       required: [tag, count]

@@ -130,6 +130,11 @@ def test_queries(client):
     assert client.count(api.CountRequest(expression="x", allow_unknown_tags=True)).unknown_tags == ["x"]
     assert client.count_all(api.CountAllRequest(expressions=["set:a", "set:b"])).counts == [4, 2]
     assert client.get_overlap(api.GetOverlapRequest(expressions=["set:a", "set:b"])).counts == [[4, 2], [2, 2]]
+    aggregate = client.get_aggregate(api.GetAggregateRequest(expression="set:a", value="SUM(set:*)"))
+    assert (aggregate.count, aggregate.sum, aggregate.mean) == (4, "6", "1.5")
+    dimensions = [api.Dimension(prefix="set:"), api.Dimension(expressions=[api.NamedExpression(expression="set:b")])]
+    assert client.get_crosstab(api.GetCrosstabRequest(expression="ALL", dimensions=dimensions)).counts == [2, 2]
+    assert not client.look_up_user(api.LookUpUserRequest(user_id=api.UserId("12345"))).known
     for selection, expected in [
         ({"top": 1}, [("set:a", 4)]),
         ({"prefix": "set:"}, [("set:a", 4), ("set:b", 2)]),

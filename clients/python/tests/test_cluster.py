@@ -245,6 +245,20 @@ def test_puts_increments_and_assigns(client: Client) -> None:
         client.put_values("score", [first], [0.1 + 0.2])
 
 
+def test_reports(client: Client) -> None:
+    first, second = sorted(A)[:2]
+    client.put_values("report:x", [first, second], ["1.5", -4])
+    audience = orthant.tag("report:x")
+
+    aggregate = client.get_aggregate(audience, orthant.value("report:x"), bounds=[0])
+    assert aggregate == orthant.Aggregate(2, Decimal("-2.5"), Decimal(-4), Decimal("1.5"), Decimal("-1.25"), [1, 1])
+    signs = {"gain": "report:x > 0", "loss": "report:x < 0"}
+    crosstab = client.get_crosstab(audience, [prefix("report:"), signs], value="report:x")
+    assert crosstab.to_frame().to_dict("index")["report:x", "loss"] == {"count": 1, "sum": Decimal(-4)}
+    user = client.look_up_user(first, prefix="report:", explain="NOT report:x > 0")
+    assert user == orthant.User(True, False, {"report:x": Decimal("1.5")}, False, {"report:x > 0": True})
+
+
 def test_sets_and_deletes_a_retention_rule(client: Client) -> None:
     client.set_retention("visited:", 7_776_000)
     assert client.list_retention_rules() == {"visited:": 7_776_000}

@@ -47,13 +47,26 @@ from .expression import (
     tag_range,
     value,
 )
-from .results import Breakdown, Definition, Deletions, Overlap, Unsuppressions, Update, UserPage
+from .results import (
+    Aggregate,
+    Breakdown,
+    Crosstab,
+    Definition,
+    Deletions,
+    Overlap,
+    Unsuppressions,
+    Update,
+    User,
+    UserPage,
+)
 
 __all__ = [
     "ALL",
+    "Aggregate",
     "Breakdown",
     "Client",
     "ConflictError",
+    "Crosstab",
     "Definition",
     "Deletions",
     "Expression",
@@ -83,6 +96,7 @@ __all__ = [
     "Unsuppressions",
     "UnverifiedTagsWarning",
     "Update",
+    "User",
     "UserPage",
     "WrongClusterError",
     "any_of",

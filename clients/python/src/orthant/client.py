@@ -44,8 +44,19 @@ from .errors import (
     UnknownUsersWarning,
     UnverifiedTagsWarning,
 )
-from .expression import Expression, Prefix, TagRange
-from .results import Breakdown, Definition, Deletions, Overlap, Unsuppressions, Update, UserPage
+from .expression import Expression, Prefix, Quantity, TagRange
+from .results import (
+    Aggregate,
+    Breakdown,
+    Crosstab,
+    Definition,
+    Deletions,
+    Overlap,
+    Unsuppressions,
+    Update,
+    User,
+    UserPage,
+)
 
 _T = TypeVar("_T")
 
@@ -158,6 +169,72 @@ class Client:
         texts = _list_texts(expressions)
         fields = _encode_options(from_id, to_id, allow_unknown_tags, today)
         return Overlap(texts, self._query("/v1/overlap", Kind.SCAN, expressions=texts, **fields)["counts"])
+
+    def get_aggregate(
+        self,
+        expression: Expression | str,
+        value: Quantity | str,
+        *,
+        bounds: Iterable[SupportsFloat | str] = (),
+        from_id: int = 0,
+        to_id: int | None = None,
+        allow_unknown_tags: bool = False,
+        today: date | str | None = None,
+    ) -> Aggregate:
+        """Summarize ``value``, a tag or a sum, over an audience. Ascending ``bounds`` add a histogram."""
+        fields = _encode_options(from_id, to_id, allow_unknown_tags, today)
+        fields.update(expression=_list_texts([expression])[0], value=_get_text(value), bounds=_list_values(bounds))
+        response = self._query("/v1/aggregate", Kind.SCAN, **fields)
+        minimum, maximum, mean = (
+            Decimal(response[name]) if name in response else None for name in ("minimum", "maximum", "mean")
+        )
+        return Aggregate(response["count"], Decimal(response["sum"]), minimum, maximum, mean, response.get("histogram"))
+
+    def get_crosstab(
+        self,
+        expression: Expression | str,
+        dimensions: Iterable[Prefix | Mapping[str, Expression | str]],
+        *,
+        value: Quantity | str | None = None,
+        from_id: int = 0,
+        to_id: int | None = None,
+        allow_unknown_tags: bool = False,
+        today: date | str | None = None,
+    ) -> Crosstab:
+        """Count an audience per cell of two or three dimensions, each a ``prefix(...)`` or expressions by name."""
+        fields = _encode_options(from_id, to_id, allow_unknown_tags, today)
+        fields.update(
+            expression=_list_texts([expression])[0],
+            dimensions=[_encode_dimension(dimension) for dimension in dimensions],
+            value=None if value is None else _get_text(value),
+        )
+        response = self._query("/v1/crosstab", Kind.SCAN, **fields)
+        cells = list(itertools.product(*response["labels"]))
+        sums = dict(zip(cells, map(Decimal, response["sums"]), strict=True)) if "sums" in response else None
+        return Crosstab(dict(zip(cells, response["counts"], strict=True)), sums)
+
+    def look_up_user(
+        self,
+        user_id: SupportsIndex | str,
+        *,
+        prefix: str = "",
+        explain: Expression | str | None = None,
+        allow_unknown_tags: bool = False,
+        today: date | str | None = None,
+    ) -> User:
+        """Return a user's tags with ``prefix``, and whether the user matches ``explain`` and each of its operands."""
+        response = self._query(
+            "/v1/users/lookup",
+            Kind.SCAN,
+            user_id=_list_ids([user_id])[0],
+            prefix=_convert_name("prefix", prefix),
+            expression=None if explain is None else _list_texts([explain])[0],
+            allow_unknown_tags=allow_unknown_tags,
+            today=_encode_date(today),
+        )
+        tags = {entry["tag"]: Decimal(entry["value"]) for entry in response["tags"]}
+        operands = {entry["expression"]: entry["matches"] for entry in response.get("operands", [])}
+        return User(response["known"], response["suppressed"], tags, response.get("matches"), operands)
 
     def get_breakdown(
         self,
@@ -691,6 +768,19 @@ def _warn_of_empty_tags(response: Any, stacklevel: int) -> None:
         warnings.warn(message, UnverifiedTagsWarning, stacklevel=stacklevel)
     if missing_days := response.get("missing_days"):
         warnings.warn(MissingDaysWarning(missing_days), stacklevel=stacklevel)
+
+
+def _get_text(value: Quantity | str) -> str:
+    return value.text if isinstance(value, Quantity) else _convert_name("value", value)
+
+
+def _encode_dimension(dimension: Prefix | Mapping[str, Expression | str]) -> dict[str, Any]:
+    if isinstance(dimension, Prefix):
+        return {"prefix": dimension.text}
+    if not isinstance(dimension, Mapping):
+        raise TypeError(f"a dimension must be a prefix(...) or a dict of expressions, but is {dimension!r}")
+    texts = _list_texts(dimension.values())
+    return {"expressions": [{"name": name, "expression": text} for name, text in zip(dimension, texts, strict=True)]}
 
 
 def _encode_update(update: Update) -> dict[str, Any]:

@@ -5,6 +5,7 @@ from __future__ import annotations
 from collections.abc import Iterable
 from dataclasses import dataclass
 from datetime import datetime
+from decimal import Decimal
 from typing import TYPE_CHECKING, Any, Literal, SupportsFloat, SupportsIndex
 
 if TYPE_CHECKING:
@@ -76,6 +77,43 @@ class Breakdown:
 
         counts = pandas.Series(self.tags, dtype="int64").rename_axis("tag")
         return pandas.DataFrame({"count": counts, "share": counts / max(1, self.count)})
+
+
+@dataclass(frozen=True)
+class Aggregate:
+    """The values of ``count`` users. ``histogram`` counts those below the first bound, and then from each bound on."""
+
+    count: int
+    sum: Decimal
+    minimum: Decimal | None
+    maximum: Decimal | None
+    mean: Decimal | None
+    histogram: list[int] | None
+
+
+@dataclass(frozen=True)
+class Crosstab:
+    """The count and the sum of each cell, by its label in each dimension."""
+
+    counts: dict[tuple[str, ...], int]
+    sums: dict[tuple[str, ...], Decimal] | None
+
+    def to_frame(self) -> pandas.DataFrame:
+        """Return one row per cell, indexed by its labels. Needs pandas."""
+        import pandas
+
+        return pandas.DataFrame({"count": self.counts, **({} if self.sums is None else {"sum": self.sums})})
+
+
+@dataclass(frozen=True)
+class User:
+    """One user's tags with their values. ``matches`` and ``operands`` describe the explained expression."""
+
+    known: bool
+    suppressed: bool
+    tags: dict[str, Decimal]
+    matches: bool | None
+    operands: dict[str, bool]
 
 
 @dataclass(frozen=True)

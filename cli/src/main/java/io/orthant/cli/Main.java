@@ -17,13 +17,16 @@ import io.orthant.cli.command.admin.SplitCommand;
 import io.orthant.cli.command.admin.TimeZoneCommand;
 import io.orthant.cli.command.admin.TokenCommand;
 import io.orthant.cli.command.bench.BenchCommand;
+import io.orthant.cli.command.query.AggregateCommand;
 import io.orthant.cli.command.query.BreakdownCommand;
 import io.orthant.cli.command.query.CountCommand;
 import io.orthant.cli.command.query.CountsCommand;
+import io.orthant.cli.command.query.CrosstabCommand;
 import io.orthant.cli.command.query.DefinitionsCommand;
 import io.orthant.cli.command.query.ExportCommand;
 import io.orthant.cli.command.query.OverlapCommand;
 import io.orthant.cli.command.query.TagsCommand;
+import io.orthant.cli.command.query.UserCommand;
 import io.orthant.cli.command.query.UsersCommand;
 import io.orthant.cli.command.support.DurationConverter;
 import io.orthant.cli.command.write.DefineCommand;
@@ -71,6 +74,9 @@ public final class Main {
             CountsCommand.class,
             BreakdownCommand.class,
             OverlapCommand.class,
+            AggregateCommand.class,
+            CrosstabCommand.class,
+            UserCommand.class,
             UsersCommand.class,
             TagsCommand.class,
             ExportCommand.class,

@@ -2,15 +2,18 @@ package io.orthant.client;
 
 import static io.orthant.client.Dispatcher.await;
 
+import io.orthant.client.api.AggregateResponse;
 import io.orthant.client.api.BreakdownResponse;
 import io.orthant.client.api.ClusterResponse;
 import io.orthant.client.api.CountResponse;
 import io.orthant.client.api.CountsResponse;
+import io.orthant.client.api.CrosstabResponse;
 import io.orthant.client.api.DefineRequest;
 import io.orthant.client.api.DefineResponse;
 import io.orthant.client.api.Definition;
 import io.orthant.client.api.DefinitionsResponse;
 import io.orthant.client.api.DeleteResponse;
+import io.orthant.client.api.Dimension;
 import io.orthant.client.api.DropResponse;
 import io.orthant.client.api.ExportFormat;
 import io.orthant.client.api.ExportPlan;
@@ -36,9 +39,11 @@ import io.orthant.client.api.UnknownUsersResponse;
 import io.orthant.client.api.UnsuppressResponse;
 import io.orthant.client.api.Update;
 import io.orthant.client.api.UpdateResponse;
+import io.orthant.client.api.UserResponse;
 import io.orthant.client.api.UsersResponse;
 import java.io.IOException;
 import java.io.InputStream;
+import java.math.BigDecimal;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.time.LocalDate;
@@ -138,6 +143,62 @@ public final class OrthantClient implements AutoCloseable {
                 query,
                 OverlapResponse.class,
                 json -> Bodies.writeStrings(json, "expressions", expressions));
+    }
+
+    /**
+     * Summarizes the values of an audience's users.
+     *
+     * @param value a tag or a {@code SUM(...)}, as in an expression
+     * @param bounds ascending, or empty for no histogram
+     */
+    public AggregateResponse getAggregate(
+            String expression, String value, List<BigDecimal> bounds, QueryOptions query) {
+        return await(getAggregateAsync(expression, value, bounds, query));
+    }
+
+    public CompletableFuture<AggregateResponse> getAggregateAsync(
+            String expression, String value, List<BigDecimal> bounds, QueryOptions query) {
+        return scan("/v1/aggregate", query, AggregateResponse.class, json -> {
+            json.writeStringField("expression", expression);
+            json.writeStringField("value", value);
+            Bodies.writeStrings(
+                    json, "bounds", bounds.stream().map(BigDecimal::toString).toList());
+        });
+    }
+
+    /** Counts an audience's users in each cell of two or three dimensions, and adds up their {@code value} unless that is null. */
+    public CrosstabResponse getCrosstab(
+            String expression, List<Dimension> dimensions, @Nullable String value, QueryOptions query) {
+        return await(getCrosstabAsync(expression, dimensions, value, query));
+    }
+
+    public CompletableFuture<CrosstabResponse> getCrosstabAsync(
+            String expression, List<Dimension> dimensions, @Nullable String value, QueryOptions query) {
+        return scan("/v1/crosstab", query, CrosstabResponse.class, json -> {
+            json.writeStringField("expression", expression);
+            json.writeStringField("value", value);
+            json.writeFieldName("dimensions");
+            Json.MAPPER.writeValue(json, dimensions);
+        });
+    }
+
+    /**
+     * Returns a user's tags with {@code prefix} and, unless {@code expression} is null, which of its operands the user matches.
+     *
+     * @param userId text for integer IDs too
+     * @param query without bounds of IDs
+     */
+    public UserResponse lookUpUser(String userId, String prefix, @Nullable String expression, QueryOptions query) {
+        return await(lookUpUserAsync(userId, prefix, expression, query));
+    }
+
+    public CompletableFuture<UserResponse> lookUpUserAsync(
+            String userId, String prefix, @Nullable String expression, QueryOptions query) {
+        return scan("/v1/users/lookup", query, UserResponse.class, json -> {
+            json.writeStringField("user_id", userId);
+            json.writeStringField("prefix", prefix);
+            json.writeStringField("expression", expression);
+        });
     }
 
     /** Counts an audience's users in each selected tag. */

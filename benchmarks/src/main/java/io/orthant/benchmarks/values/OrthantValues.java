@@ -101,8 +101,13 @@ final class OrthantValues implements ValueEngine {
                 "Orthant",
                 () -> stores.stream()
                         .mapToLong(store -> Aggregation.startTotals(
-                                        Quantity.ofTag(column.tag()), plan, store.getVersion(), IdInterval.ALL)
+                                        Quantity.ofTag(column.tag()),
+                                        List.of(),
+                                        plan,
+                                        store.getVersion(),
+                                        IdInterval.ALL)
                                 .finish()
+                                .totals()
                                 .sum()
                                 .movePointRight(column.scale())
                                 .longValueExact())

@@ -26,7 +26,8 @@ public final class ValueBenchmark implements Callable<Integer> {
         SPEND,
         DAILY_VISITS,
         DAILY_SPEND,
-        UPDATES
+        UPDATES,
+        CROSSTAB
     }
 
     enum Peer {
@@ -70,6 +71,7 @@ public final class ValueBenchmark implements Callable<Integer> {
                 case SPEND -> measureColumns(workload, 1, 20, 1, 500_000, 2, 20_001);
                 case DAILY_VISITS -> measureColumns(workload, DAY_COUNT, 20, 1, 7, 0, 15);
                 case DAILY_SPEND -> measureColumns(workload, DAY_COUNT, 2, 1, 30_000, 2, 20_001);
+                case CROSSTAB -> CrosstabCost.measureCrosstab(userCount, seed, roundCount);
                 case UPDATES -> {
                     UpdateCosts costs = new UpdateCosts(seed, roundCount);
                     costs.measureValues(20, 7, 0);

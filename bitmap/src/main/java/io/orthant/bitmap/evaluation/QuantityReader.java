@@ -23,6 +23,7 @@ import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -56,6 +57,26 @@ final class QuantityReader {
         this.workspace = workspace;
         this.version = version;
         terms = quantity.terms().iterator();
+    }
+
+    /** Prepares {@code readers}, and then runs the operation of {@code scanStarter}. */
+    static Operation startScan(List<QuantityReader> readers, Supplier<Operation> scanStarter) {
+        return new Operation() {
+            private @Nullable Operation scan;
+            private int preparedCount;
+
+            @Override
+            public boolean advance() {
+                if (preparedCount < readers.size()) {
+                    preparedCount += readers.get(preparedCount).prepare() ? 0 : 1;
+                    return true;
+                }
+                if (scan == null) {
+                    scan = scanStarter.get();
+                }
+                return scan.advance();
+            }
+        };
     }
 
     /** Opens some tags, and returns whether more remain. */

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.orthant.bitmap.Decimals;
 import io.orthant.bitmap.IdInterval;
 import io.orthant.bitmap.evaluation.Aggregation;
+import io.orthant.bitmap.evaluation.Crosstab;
 import io.orthant.bitmap.evaluation.Evaluator;
 import io.orthant.bitmap.evaluation.Plan;
 import io.orthant.bitmap.evaluation.Selection;
@@ -22,6 +23,7 @@ import io.orthant.bitmap.segment.SegmentSource;
 import io.orthant.bitmap.values.Totals;
 import java.io.IOException;
 import java.math.BigDecimal;
+import java.math.RoundingMode;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Deque;
@@ -351,8 +353,29 @@ class RandomHistoryTest {
                     .filter(userId -> quantity.isSum() || numbers.containsKey(userId))
                     .mapToObj(userId -> Totals.ofValue(numbers.getOrDefault(userId, BigDecimal.ZERO)))
                     .reduce(Totals.EMPTY, Totals::add);
-            assertThat(Aggregation.startTotals(quantity, plans.getLast(), version, interval)
-                            .finish())
+            BigDecimal bound = totals.count() == 0
+                    ? BigDecimal.ONE
+                    : totals.sum().divide(BigDecimal.valueOf(totals.count()), RoundingMode.UP);
+            Aggregation.Result aggregate = Aggregation.startTotals(
+                            quantity, List.of(bound), plans.getLast(), version, interval)
+                    .finish();
+            assertThat(aggregate.countsFromBounds())
+                    .containsExactly(Arrays.stream(ids)
+                            .filter(userId -> quantity.isSum() || numbers.containsKey(userId))
+                            .filter(userId -> numbers.getOrDefault(userId, BigDecimal.ZERO)
+                                            .compareTo(bound)
+                                    >= 0)
+                            .count());
+            Crosstab.Cells cells = Crosstab.startCells(
+                            List.of(plans.getLast(), plans.getLast(), plans.getLast()),
+                            List.of(1, 1),
+                            quantity,
+                            version,
+                            interval)
+                    .finish();
+            assertThat(cells.counts()).containsExactly(ids.length);
+            assertThat(cells.sums()[0]).isEqualByComparingTo(totals.sum());
+            assertThat(aggregate.totals())
                     .usingRecursiveComparison()
                     .withComparatorForType(BigDecimal::compareTo, BigDecimal.class)
                     .isEqualTo(totals);

@@ -107,6 +107,15 @@ class DataCommandsTest {
                 .isEqualTo("1\n");
         assertThat(shell.runOrthant("counts", "q:a", "q:b", "--format", "json")).isEqualTo("{\"counts\":[4,2]}\n");
         assertThat(shell.runOrthant("overlap", "q:a", "q:b")).isEqualTo("expression,q:a,q:b\nq:a,4,1\nq:b,1,2\n");
+        assertThat(shell.runOrthant("aggregate", "q:a", "--value", "SUM(q:a, q:b)"))
+                .isEqualTo("count,sum,minimum,maximum,mean\n4,5,1,2,1.25\n");
+        assertThat(shell.runOrthant("aggregate", "q:a", "--value", "q:b", "--bounds=-1.5,1"))
+                .isEqualTo("from,below,count\n,-1.5,0\n-1.5,1,0\n1,,1\n");
+        assertThat(shell.runOrthant(
+                        "crosstab", "q:b", "--by", "=", "--by-expressions", "q:b; NOT SAMPLE(0, 100, 'a;b')"))
+                .isEqualTo("first,second,count\n'=q(),q:b,1\n'=q(),\"NOT SAMPLE(0, 100, 'a;b')\",0\n");
+        assertThat(shell.runOrthant("user", "2", "--explain", "q:a AND NOT q:b"))
+                .isEqualTo("expression,matches\nq:a AND NOT q:b,false\nq:a,true\nq:b,true\n");
         assertThat(shell.runOrthant("breakdown", "q:b", "--prefix", "=")).isEqualTo("tag,count\n'=q(),1\n");
         assertThat(shell.runOrthant("tags", "--prefix", "q:")).isEqualTo("tag,count\nq:a,4\nq:b,2\n");
         assertThat(shell.runOrthant("users", "q:a", "--limit", 3)).isEqualTo("1\n2\n70000\n");

@@ -6,6 +6,7 @@ import io.orthant.client.api.TagCount;
 import io.orthant.server.http.exchange.IdEncoding;
 import java.io.IOException;
 import java.io.Writer;
+import java.math.BigDecimal;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -15,7 +16,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import picocli.CommandLine.Option;
 
-/** Prints a result as an aligned table, CSV or JSON. A cell is a {@link Long} or text. */
+/** Prints a result as an aligned table, CSV or JSON. A cell is a {@link Long}, a {@link BigDecimal} or text. */
 public final class TableOutput {
     enum Format {
         TABLE,
@@ -69,7 +70,9 @@ public final class TableOutput {
         CsvWriter csv = CsvWriter.builder().lineDelimiter(LineDelimiter.LF).build(output);
         prependHeader(header, rows)
                 .forEach(row -> csv.writeRecord(row.stream()
-                        .map(cell -> FORMULA_START.matcher(cell.toString()).replaceAll("'"))
+                        .map(cell -> cell instanceof BigDecimal number
+                                ? number.toPlainString()
+                                : FORMULA_START.matcher(cell.toString()).replaceAll("'"))
                         .toList()));
         csv.flush();
     }
@@ -89,7 +92,7 @@ public final class TableOutput {
             StringBuilder text = new StringBuilder();
             for (int column = 0; column < widths.length; column++) {
                 String padding = " ".repeat(widths[column] - line.get(column).length());
-                boolean isNumeric = !rows.isEmpty() && rows.getFirst().get(column) instanceof Long;
+                boolean isNumeric = !rows.isEmpty() && rows.getFirst().get(column) instanceof Number;
                 text.append(isNumeric ? padding + line.get(column) : line.get(column) + padding)
                         .append("  ");
             }
@@ -102,6 +105,9 @@ public final class TableOutput {
     }
 
     private static String formatCell(Object cell) {
+        if (cell instanceof BigDecimal decimal) {
+            return decimal.toPlainString();
+        }
         // A control character in a name could drive the terminal.
         return cell instanceof Long number
                 ? Terminal.formatNumber(number)

@@ -390,7 +390,8 @@ public final class QueryCoordinator {
         return pins.takeStreams(range.pinId(), new PinnedVersion(range.interval(), range.appliedIndex()));
     }
 
-    private <T> CompletableFuture<T> submitJob(
+    /** Runs {@code job} once there is memory for its values, and converts its answer. */
+    public <T> CompletableFuture<T> submitJob(
             CheckedJob job, ReadOptions options, Function<CheckedJob.Answer, T> converter) {
         return submitRequest(
                 options,

@@ -27,6 +27,7 @@ import io.orthant.server.http.exchange.Response;
 import io.orthant.server.http.parameter.Field;
 import io.orthant.server.http.parameter.Fields;
 import io.orthant.server.http.parameter.Parameters;
+import io.orthant.server.http.parameter.ReportFields;
 import io.orthant.server.placement.cluster.ClusterView;
 import io.orthant.server.placement.cluster.NodeInfo;
 import io.orthant.server.security.Role;
@@ -39,6 +40,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -86,6 +88,7 @@ public final class QueryEndpoints {
     private final DefinitionCoordinator definitions;
     private final WriteCoordinator writes;
     private final ClusterView view;
+    private final ReportQueries reports;
 
     public QueryEndpoints(
             QueryCoordinator queries, DefinitionCoordinator definitions, WriteCoordinator writes, ClusterView view) {
@@ -93,26 +96,27 @@ public final class QueryEndpoints {
         this.queries = queries;
         this.definitions = definitions;
         this.view = view;
+        reports = new ReportQueries(queries, definitions, view);
     }
 
     public List<Endpoint> listEndpoints() {
         return List.of(
-                createAggregate(
+                createCount(
                         "/count",
                         Execution.INLINE,
                         (_, expansion) -> queries.count(expansion.getExpression(), expansion.options()),
                         EXPRESSION),
-                createAggregate(
+                createCount(
                         "/counts",
                         Execution.INLINE,
                         (_, expansion) -> queries.countAll(expansion.expressions(), expansion.options()),
                         EXPRESSIONS),
-                createAggregate(
+                createCount(
                         "/overlap",
                         Execution.BLOCKING,
                         (_, expansion) -> queries.computeOverlap(expansion.expressions(), expansion.options()),
                         EXPRESSIONS),
-                createAggregate(
+                createCount(
                         "/breakdown",
                         Execution.BLOCKING,
                         this::computeBreakdown,
@@ -120,6 +124,17 @@ public final class QueryEndpoints {
                         PREFIX,
                         Fields.TAGS,
                         Fields.TOP),
+                createReport(
+                        "/aggregate", reports::computeAggregate, EXPRESSION, ReportFields.VALUE, ReportFields.BOUNDS),
+                createReport(
+                        "/crosstab", reports::computeCrosstab, EXPRESSION, ReportFields.DIMENSIONS, ReportFields.VALUE),
+                Endpoint.ofApi(
+                        "/users/lookup",
+                        Role.EXPORT,
+                        Input.JSON,
+                        List.of(reports.userIdField, PREFIX, EXPRESSION, Fields.ALLOW_UNKNOWN_TAGS, Fields.TODAY),
+                        Execution.AUDITED,
+                        reports::lookUpUser),
                 Endpoint.ofApi(
                         "/tags",
                         Role.COUNT,
@@ -141,7 +156,7 @@ public final class QueryEndpoints {
                         this::planExport));
     }
 
-    private Endpoint createAggregate(String path, Execution execution, Query query, Field<?>... fields) {
+    private Endpoint createCount(String path, Execution execution, Query query, Field<?>... fields) {
         return Endpoint.ofApi(
                 path,
                 Role.COUNT,
@@ -155,6 +170,17 @@ public final class QueryEndpoints {
                                         options,
                                         expansion -> request.cancelOnDisconnect(
                                                 query.start(request.getParameters(), expansion)))));
+    }
+
+    private Endpoint createReport(
+            String path, BiFunction<Request, ReadOptions, CompletableFuture<?>> report, Field<?>... fields) {
+        return Endpoint.ofApi(
+                path,
+                Role.COUNT,
+                Input.JSON,
+                addQueryFields(fields),
+                Execution.BLOCKING,
+                request -> runInAllowedInterval(request, options -> report.apply(request, options)));
     }
 
     private static Endpoint createExport(String path, Endpoint.Handler handler, Field<?>... fields) {

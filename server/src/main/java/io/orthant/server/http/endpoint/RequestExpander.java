@@ -37,13 +37,15 @@ final class RequestExpander {
     private volatile @Nullable LocalDate today;
 
     RequestExpander(DefinitionCoordinator definitions, Request request, @Nullable LocalDate defaultToday) {
+        this(definitions, request, listTexts(request), defaultToday);
+    }
+
+    RequestExpander(
+            DefinitionCoordinator definitions, Request request, List<String> texts, @Nullable LocalDate defaultToday) {
         this.definitions = definitions;
         this.request = request;
-        Parameters parameters = request.getParameters();
-        texts = Objects.requireNonNull(request.getEndpoint()).fields().contains(EXPRESSIONS)
-                ? parameters.require(EXPRESSIONS)
-                : List.of(parameters.require(EXPRESSION));
-        String date = parameters.find(Fields.TODAY);
+        this.texts = texts;
+        String date = request.getParameters().find(Fields.TODAY);
         today = date == null ? defaultToday : LocalDate.parse(date);
     }
 
@@ -63,6 +65,13 @@ final class RequestExpander {
         return definitions
                 .runAfterExpansion(texts, today, options, expansion -> action.apply(acceptExpansion(expansion)))
                 .thenApply(this::addToday);
+    }
+
+    private static List<String> listTexts(Request request) {
+        Parameters parameters = request.getParameters();
+        return Objects.requireNonNull(request.getEndpoint()).fields().contains(EXPRESSIONS)
+                ? parameters.require(EXPRESSIONS)
+                : List.of(parameters.require(EXPRESSION));
     }
 
     private Expansion acceptExpansion(Expansion expansion) {

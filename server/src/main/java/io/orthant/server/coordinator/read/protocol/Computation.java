@@ -15,6 +15,13 @@ public sealed interface Computation {
         return switch (this) {
             case Count count -> count.expressions().size();
             case Overlap(List<String> expressions) -> expressions.size() * expressions.size();
+            case Aggregate aggregate ->
+                ReportValues.BOUNDS_INDEX + aggregate.bounds().size();
+            case Crosstab crosstab ->
+                crosstab.sizes().stream()
+                        .reduce(crosstab.hasSums() ? 1 + ReportValues.DECIMAL_LENGTH : 1, Math::multiplyExact);
+            case ReadUser user ->
+                ReportValues.MATCHES_INDEX + user.expressions().size();
             case MeasureSave _ -> 1;
             case ReadFence _ -> RestoreFence.getValueCount();
             case ReadCatalog _ -> 2;
@@ -41,6 +48,32 @@ public sealed interface Computation {
 
     /** One value per pair of expressions, row by row. */
     record Overlap(List<String> expressions) implements Computation {}
+
+    /**
+     * The totals and the distribution of a quantity; see {@link ReportValues}.
+     *
+     * @param expressions the audience, and any comparison of the quantity
+     * @param bounds ascending millionths
+     */
+    record Aggregate(List<String> expressions, List<Long> bounds) implements Computation {}
+
+    /**
+     * A count per cell, and with {@code hasSums} a sum.
+     *
+     * @param expressions the audience, those of each dimension, and with {@code hasSums} any comparison of the quantity
+     * @param sizes the number of expressions of each dimension
+     */
+    record Crosstab(List<String> expressions, List<Integer> sizes, boolean hasSums) implements Computation {}
+
+    /**
+     * The tags with {@code prefix} of one user and their values, in place of tag names, and which expressions select the user.
+     *
+     * @param user an encoded {@code IdSet}
+     */
+    record ReadUser(byte[] user, String prefix, List<String> expressions) implements Computation {
+        /** A range returns one more if there are more. */
+        public static final int MAX_TAG_COUNT = 100_000;
+    }
 
     /**
      * No values: only the check for missing tags, and pinning.

@@ -39,9 +39,13 @@ public record Job(
         return computation.getValueCount();
     }
 
-    /** Returns the prefix whose tags later requests read from the pinned versions, or null. */
+    /** Returns the prefix whose tags the job reads, or later requests from the pinned versions, or null. */
     public @Nullable String findListedPrefix() {
-        return computation instanceof Computation.CheckTags check ? check.listedPrefix() : null;
+        return switch (computation) {
+            case Computation.CheckTags check -> check.listedPrefix();
+            case Computation.ReadUser user -> user.prefix();
+            default -> null;
+        };
     }
 
     /** The first attempt of a count never ends in an error that names a tag, so its digests carry no text. */

@@ -34,7 +34,12 @@ public record Operand(Expression.TagTerm term) {
 
     /** Returns an expression whose only operand is this one. */
     public String toExpression() {
-        return "ANY(" + format(TagNames::quote) + ")";
+        return "ANY(" + toArgument() + ")";
+    }
+
+    /** Returns the text of this operand among the arguments of a function. */
+    public String toArgument() {
+        return format(TagNames::quote);
     }
 
     private String format(UnaryOperator<String> quoter) {

@@ -146,6 +146,20 @@ final class CompiledJobs {
                         });
                     }
                 }
+                case Computation.Aggregate aggregate -> {
+                    if (costs.admitScan(jobIndex, compiled, version)) {
+                        new ReportSteps(task, compiled.plans(), version, values, offset)
+                                .addAggregate(aggregate, interval);
+                    }
+                }
+                case Computation.Crosstab crosstab -> {
+                    if (costs.admitScan(jobIndex, compiled, version)) {
+                        new ReportSteps(task, compiled.plans(), version, values, offset)
+                                .addCrosstab(crosstab, interval);
+                    }
+                }
+                case Computation.ReadUser lookup ->
+                    tagNames = new ReportSteps(task, compiled.plans(), version, values, offset).addLookup(lookup);
                 case Computation.SuggestTags(String tag) -> tagNames = NearMatches.findInVersion(tag, version);
                 case Computation.MeasureSave _ ->
                     SaveCost.estimateHeapBytes(

@@ -1,0 +1,188 @@
+package io.orthant.bitmap.evaluation;
+
+import io.orthant.bitmap.IdInterval;
+import io.orthant.bitmap.expression.Quantity;
+import io.orthant.bitmap.kernel.Bitsets;
+import io.orthant.bitmap.kernel.ValueArrays;
+import io.orthant.bitmap.memory.Native;
+import io.orthant.bitmap.storage.RangeVersion;
+import java.math.BigDecimal;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Counts an audience's users in each combination of one plan per dimension, and optionally adds up a quantity. The plans of the largest
+ * dimension have the last turns at a span. Each of them is crossed with the results of the other dimensions, which bounds a turn's work.
+ */
+public final class Crosstab implements PassRunner.Consumer {
+    /** The index of the last dimension varies fastest. {@code sums} is empty without a quantity. */
+    public record Cells(long[] counts, BigDecimal[] sums) {}
+
+    /** @param firstPlanIndex its position among the plans of the pass, of which the audience is the first */
+    private record Dimension(int firstPlanIndex, int size, int stride) {}
+
+    private final Cells cells;
+
+    /** The largest comes last. */
+    private final List<Dimension> dimensions = new ArrayList<>();
+
+    private final List<Plan> orderedPlans = new ArrayList<>();
+
+    /** One for each tile of a span, so that a sum of tags is computed once per tile. */
+    private final List<QuantityReader> readers = new ArrayList<>();
+
+    private final int[] selectedTiles = new int[Bitsets.MAX_SPAN_TILES];
+
+    /** Likewise for the last dimension that is crossed, in which a row's label is often faster to look up. */
+    private final @Nullable LabelIndex[] labelIndexes = new LabelIndex[Bitsets.MAX_SPAN_TILES];
+
+    /** The result of each plan in the current span. Those of the largest dimension share one. */
+    private final long[] results;
+
+    /** One tile for the intersection at each other dimension. */
+    private long intersections;
+
+    /** Room for the rows of one tile. */
+    private long rowList;
+
+    private Crosstab(List<Plan> plans, List<Integer> sizes, boolean hasSums) {
+        int cellCount = sizes.stream().reduce(1, Math::multiplyExact);
+        cells = new Cells(new long[cellCount], new BigDecimal[hasSums ? cellCount : 0]);
+        Arrays.fill(cells.sums, BigDecimal.ZERO);
+        Arrays.fill(selectedTiles, -1);
+        List<Dimension> requested = new ArrayList<>();
+        int firstPlanIndex = 1;
+        int stride = cellCount;
+        for (int size : sizes) {
+            stride /= size;
+            requested.add(new Dimension(firstPlanIndex, size, stride));
+            firstPlanIndex += size;
+        }
+        requested.sort((left, right) -> Integer.compare(left.size, right.size));
+        orderedPlans.add(plans.getFirst());
+        for (Dimension dimension : requested) {
+            dimensions.add(new Dimension(orderedPlans.size(), dimension.size, dimension.stride));
+            orderedPlans.addAll(plans.subList(dimension.firstPlanIndex, dimension.firstPlanIndex + dimension.size));
+        }
+        results = new long[dimensions.getLast().firstPlanIndex + 1];
+    }
+
+    /**
+     * The caller keeps {@code version} retained.
+     *
+     * @param plans the audience, and then the plans of each dimension
+     * @param sizes the positive numbers of plans of at least two dimensions
+     */
+    public static SlicedEvaluation<Cells> startCells(
+            List<Plan> plans,
+            List<Integer> sizes,
+            @Nullable Quantity quantity,
+            RangeVersion version,
+            IdInterval interval) {
+        Crosstab crosstab = new Crosstab(plans, sizes, quantity != null);
+        return new SlicedEvaluation<>(
+                workspace -> {
+                    while (quantity != null && crosstab.readers.size() < Bitsets.MAX_SPAN_TILES) {
+                        crosstab.readers.add(new QuantityReader(quantity, workspace, version));
+                    }
+                    return QuantityReader.startScan(
+                            crosstab.readers,
+                            () -> new PassRunner(
+                                    workspace,
+                                    crosstab.orderedPlans,
+                                    version,
+                                    interval,
+                                    CountOptions.DEFAULT,
+                                    crosstab));
+                },
+                () -> crosstab.cells);
+    }
+
+    @Override
+    public void beginScan(Pass pass) {
+        Arrays.setAll(results, _ -> pass.workspace.allocateBitsets(Math.min(pass.spanTiles, pass.getTileCount())));
+        intersections = pass.workspace.allocateBitsets(dimensions.size());
+        rowList = pass.workspace.allocateRows(Bitsets.BITS);
+    }
+
+    @Override
+    public int consumeTiles(int planIndex, IntersectionNode root, int fromTile) {
+        int toTile = root.pass.getSpanEnd(fromTile);
+        long result = results[Math.min(planIndex, results.length - 1)];
+        root.writeSpan(result, fromTile, toTile, Node.Candidates.ALL_ROWS);
+        Dimension largest = dimensions.getLast();
+        for (int tile = fromTile; planIndex >= largest.firstPlanIndex && tile < toTile; tile++) {
+            long offset = (long) (tile - fromTile) * Bitsets.BYTES;
+            ValueArrays.intersectBits(result + offset, results[0] + offset);
+            int cellIndex = (planIndex - largest.firstPlanIndex) * largest.stride;
+            crossRows(root.workspace, result + offset, 0, cellIndex, tile, tile - fromTile);
+        }
+        return toTile;
+    }
+
+    /** Adds the bitset {@code rows} of {@code tile} to the cells that vary the dimensions from {@code depth} on. */
+    private void crossRows(Workspace workspace, long rows, int depth, int cellIndex, int tile, int spanIndex) {
+        workspace.cost += Costs.SCRATCH_TILE;
+        int rowCount = Bitsets.count(rows);
+        if (rowCount == 0) {
+            return;
+        }
+        if (depth == dimensions.size() - 1) {
+            QuantityReader reader = readers.get(spanIndex);
+            if (selectedTiles[spanIndex] != tile) {
+                selectedTiles[spanIndex] = tile;
+                reader.selectTile(tile);
+            }
+            workspace.cost += Costs.SUM_TILE;
+            cells.counts[cellIndex] += rowCount;
+            cells.sums[cellIndex] =
+                    cells.sums[cellIndex].add(reader.computeTotals(rows).sum());
+            return;
+        }
+        Dimension dimension = dimensions.get(depth);
+        boolean countsCells = depth == dimensions.size() - 2 && readers.isEmpty();
+        long indexCost = Costs.VALUE_TILE + rowCount * Costs.SET_BIT;
+        if (countsCells && indexCost < dimension.size * Costs.SHARED_TILE) {
+            LabelIndex labels = provideIndex(workspace, dimension, tile, spanIndex);
+            if (labels.isUsable()) {
+                workspace.cost += indexCost;
+                labels.addCounts(rows, rowList, cells.counts, cellIndex, dimension.stride);
+                return;
+            }
+        }
+        long intersection = intersections + (long) depth * Bitsets.BYTES;
+        for (int index = 0; index < dimension.size; index++) {
+            long members = results[dimension.firstPlanIndex + index] + (long) spanIndex * Bitsets.BYTES;
+            int nextCellIndex = cellIndex + index * dimension.stride;
+            workspace.cost += Costs.SCRATCH_TILE;
+            if (countsCells) {
+                cells.counts[nextCellIndex] += Bitsets.countIntersection(rows, members);
+            } else {
+                Native.copy(intersection, rows, Bitsets.BYTES);
+                ValueArrays.intersectBits(intersection, members);
+                crossRows(workspace, intersection, depth + 1, nextCellIndex, tile, spanIndex);
+            }
+        }
+    }
+
+    private LabelIndex provideIndex(Workspace workspace, Dimension dimension, int tile, int spanIndex) {
+        LabelIndex labels = labelIndexes[spanIndex];
+        if (labels == null) {
+            workspace.reserveBytes(LabelIndex.BYTES);
+            labels = new LabelIndex(dimension.size);
+            labelIndexes[spanIndex] = labels;
+        }
+        if (labels.startTile(tile)) {
+            long offset = (long) spanIndex * Bitsets.BYTES;
+            for (int label = 0; label < dimension.size && labels.isUsable(); label++) {
+                long members = results[dimension.firstPlanIndex + label] + offset;
+                ValueArrays.intersectBits(members, results[0] + offset);
+                labels.addLabel(label, members, rowList);
+                workspace.cost += Costs.RESULT_TILE;
+            }
+        }
+        return labels;
+    }
+}

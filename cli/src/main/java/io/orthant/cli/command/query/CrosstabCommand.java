@@ -1,0 +1,107 @@
+package io.orthant.cli.command.query;
+
+import io.orthant.cli.command.support.ConnectionOptions;
+import io.orthant.cli.command.support.QueryArguments;
+import io.orthant.cli.command.support.QueryWarnings;
+import io.orthant.cli.command.support.TableOutput;
+import io.orthant.client.OrthantClient;
+import io.orthant.client.api.CrosstabResponse;
+import io.orthant.client.api.Dimension;
+import io.orthant.client.api.Dimension.NamedExpression;
+import java.io.IOException;
+import java.math.BigDecimal;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.ArgGroup;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(name = "crosstab", description = "Count an audience's users in each combination of two or three dimensions.")
+public final class CrosstabCommand implements Callable<Integer> {
+    private static final class DimensionOption {
+        @Option(
+                names = "--by",
+                required = true,
+                paramLabel = "PREFIX",
+                description = "A dimension of the tags with this prefix.")
+        @Nullable
+        String prefix;
+
+        @Option(
+                names = "--by-expressions",
+                required = true,
+                paramLabel = "LIST",
+                description = "A dimension of expressions, separated by semicolons.")
+        @Nullable
+        String expressions;
+
+        Dimension toDimension() {
+            return expressions == null
+                    ? new Dimension(prefix, null)
+                    : Dimension.ofExpressions(LIST_ITEM
+                            .matcher(expressions)
+                            .results()
+                            .map(item -> item.group().strip())
+                            .filter(text -> !text.isEmpty())
+                            .map(text -> new NamedExpression(text, text))
+                            .toList());
+        }
+    }
+
+    /** A semicolon inside a quoted name separates nothing. */
+    private static final Pattern LIST_ITEM = Pattern.compile("(?:([\"'])(?:\\\\.|(?!\\1).)*+\\1|[^;])++");
+
+    @Parameters(paramLabel = "EXPRESSION")
+    private String expression = "";
+
+    @ArgGroup(multiplicity = "2..3")
+    private List<DimensionOption> dimensions = new ArrayList<>();
+
+    @Option(names = "--value", paramLabel = "VALUE", description = "A tag or a SUM(...) to add up in each cell.")
+    private @Nullable String value;
+
+    @Mixin
+    private TableOutput output = new TableOutput();
+
+    @Mixin
+    private QueryArguments query = new QueryArguments();
+
+    @Mixin
+    private ConnectionOptions connection = new ConnectionOptions();
+
+    @Override
+    public Integer call() throws IOException {
+        try (OrthantClient client = connection.connect()) {
+            CrosstabResponse response = client.getCrosstab(
+                    expression,
+                    dimensions.stream().map(DimensionOption::toDimension).toList(),
+                    value,
+                    query.toOptions());
+            QueryWarnings.printWarnings(response);
+            List<String> sums = response.sums();
+            List<String> header =
+                    new ArrayList<>(List.of("first", "second", "third").subList(0, dimensions.size()));
+            header.addAll(sums == null ? List.of("count") : List.of("count", "sum"));
+            List<List<Object>> rows = new ArrayList<>();
+            for (int cell = 0; cell < response.counts().length; cell++) {
+                List<Object> row = new ArrayList<>(List.of(response.counts()[cell]));
+                int quotient = cell;
+                for (List<String> labels : response.labels().reversed()) {
+                    row.addFirst(labels.get(quotient % labels.size()));
+                    quotient /= labels.size();
+                }
+                if (sums != null) {
+                    row.add(new BigDecimal(sums.get(cell)));
+                }
+                rows.add(row);
+            }
+            output.print(response, header, rows);
+        }
+        return 0;
+    }
+}

@@ -1,0 +1,2 @@
+/** Aggregates, crosstabs and the lookup of one user. */
+package io.orthant.server.coordinator.read.report;
