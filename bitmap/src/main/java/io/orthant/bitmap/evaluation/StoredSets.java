@@ -48,7 +48,13 @@ public final class StoredSets implements AutoCloseable {
     /** Bounds the delay of the counts whose pass builds sets. */
     private static final int MAX_BUILDS_PER_PASS = 4;
 
-    private static final int MAX_MATCHER_COUNT = 4_096;
+    /** The Java heap for the blocks of patterns and tag ranges, and what those take. */
+    private static final long MAX_BLOCKS_BYTES =
+            Math.min(16 << 20, Runtime.getRuntime().maxMemory() / 128);
+
+    private static final int BYTES_PER_MATCHER = 1024;
+    private static final int BYTES_PER_MATCHED_TAG = 40;
+
     private static final int MIN_SCORE_SLOTS = 1 << 8;
     private static final int MAX_SCORE_SLOTS = 1 << 17;
     private static final int BYTES_PER_SCORE_SLOT = 8 << 10;
@@ -59,6 +65,7 @@ public final class StoredSets implements AutoCloseable {
     private final NativeHeap heap = new NativeHeap(Long.MAX_VALUE);
     private final Map<Long, StoredSet> setsByKey = new ConcurrentHashMap<>();
     private final Map<Expression.TagMatcher, MatchedBlocks> blocksByMatcher = new ConcurrentHashMap<>();
+    private final AtomicLong blocksBytes = new AtomicLong();
     private final AtomicLong totalCost = new AtomicLong();
     private final LongAdder useCount = new LongAdder();
 
@@ -228,7 +235,7 @@ public final class StoredSets implements AutoCloseable {
             dictionaryEpoch = version.getTagDictionary().getEpoch();
         }
 
-        /** {@code selection} must have been made after the version was leased. So have the result's tags, which may be newer. */
+        /** Returns the blocks of {@code selection}, which {@code matcher} has produced. */
         TagBlocks provideBlocks(Expression.TagMatcher matcher, TagSelection selection) {
             MatchedBlocks matched = blocksByMatcher.get(matcher);
             if (matched != null && matched.selection.equals(selection)) {
@@ -241,8 +248,10 @@ public final class StoredSets implements AutoCloseable {
                 }
                 matched = new MatchedBlocks(selection, TagBlocks.ofSelection(dictionary, selection));
             }
-            if (blocksByMatcher.size() >= MAX_MATCHER_COUNT) {
+            long byteCount = BYTES_PER_MATCHER + (long) selection.getTagCount() * BYTES_PER_MATCHED_TAG;
+            if (blocksBytes.addAndGet(byteCount) > MAX_BLOCKS_BYTES) {
                 blocksByMatcher.clear();
+                blocksBytes.set(byteCount);
             }
             blocksByMatcher.put(matcher, matched);
             return matched.blocks;

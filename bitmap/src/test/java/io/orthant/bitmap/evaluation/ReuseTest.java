@@ -18,6 +18,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
@@ -78,6 +81,34 @@ class ReuseTest {
         }
         assertThat(storedSets.getUseCount()).isGreaterThan(10 * storedSets.getBuildCount());
         assertThat(changeCount).as("counts that edits have changed").isGreaterThan(500);
+    }
+
+    /** The threads read different versions, so they build, update, copy and evict the same sets at once. */
+    @Test
+    void agreesWithThePlainEvaluatorOnConcurrentVersions() {
+        loadTags();
+        maxStoredBytes = 1 << 20;
+        RangeStore store = stores.getFirst();
+        List<Plan> plans = Stream.generate(this::drawPlan).limit(30).toList();
+        List<CompletableFuture<Void>> checks = new ArrayList<>();
+        try (ExecutorService executor = Executors.newFixedThreadPool(3)) {
+            for (int step = 0; step < 300; step++) {
+                applySmallUpdates(store, IdInterval.ALL);
+                RangeVersion version = store.getVersion().retain();
+                checks.add(CompletableFuture.runAsync(
+                        () -> {
+                            assertThat(Evaluator.startCounts(plans, version, IdInterval.ALL, options)
+                                            .finish())
+                                    .isEqualTo(Evaluator.startCounts(plans, version, IdInterval.ALL)
+                                            .finish());
+                            version.release();
+                        },
+                        executor));
+                checks.get(Math.max(0, step - 3)).join();
+            }
+        }
+        checks.forEach(CompletableFuture::join);
+        assertThat(storedSets.getUseCount()).isGreaterThan(1_000);
     }
 
     @Test
