@@ -1,0 +1,31 @@
+# Reports
+
+[reports.md](../docs/reports.md) describes them. Each is one job of the read protocol, so it inherits the checks of versions and of unknown tags.
+
+## Results as sums
+
+The protocol adds up a fixed number of longs over the ranges. A decimal takes two, split at 48 bits. A histogram is the count from each bound on, and the entry node subtracts.
+The extremes cannot be added, so an aggregate has a round of its own, and the entry node reads them from each range's evaluation. Other ways to merge would have added a branch to every count.
+
+A report's `value` travels as the comparison `value >= 0`. So relative dates, the check for unknown tags and the digests of saves need no second kind of text.
+
+The entry node holds the cells of all ranges, which limits cells times ranges. A reduction along the tree of breakdowns would lift that, and was not built.
+The tags of a prefix are listed in an earlier round, so a tag that is dropped in between gets `unknown_tag`.
+
+## The cost of a crosstab
+
+The goal for 50 by 70 cells is 30 narrow counts. `benchmarks/values --workloads crosstab` has two attributes of 2^25 users, and an audience of a tenth. One thread, on a busy machine:
+
+| Option | Crosstab, ms | Count of the audience, ms | Ratio |
+|---|---|---|---|
+| One intersection of bitsets per cell and tile | 408 | 3.0 | 135 |
+| An array with each row's label in one dimension, filled and read word by word; under a profiler | 286 | 3.2 | 89 |
+| **The same, with the kernel that skips empty words** | 119 | 2.2 | 54 |
+
+**The goal is missed.** Each of the 120 labels is still expanded to a bitset, and then back to rows. Reading the lists of plain tags directly would avoid both, and was not built.
+The array applies only where no row has two labels, and only if the row count makes it cheaper; other tiles and all sums intersect bitsets.
+
+## One user
+
+The lookup tests each tag of one range, as [the storage design](sparse-storage-format.md) proposed; its time in the product was not measured.
+An operand is evaluated on the user's position, and then the row's bit is tested, since several string IDs can share a position.
