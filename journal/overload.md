@@ -58,6 +58,20 @@ The counts of all clients share a window, since they share batches and passes. A
 An overloaded queue holds at most 2 s of completions, which restored both test limits. Separate batches and passes for the overloading client were not built: the
 others would keep their small passes, which cost the most per count.
 
+### By the queue's delay
+
+A queue first counted as overloaded after a second without draining, however short it was. So 10% too much load was refused, as while the repeats of a new day are scanned. At five times the capacity,
+the arrivals of that second were all kept, and answered seconds late. Now its first query must also have waited for 0.6 s, and from then on the excess that has waited so long is refused too.
+
+`testkit/simulate overload --nodes 9 --cores-per-node 0.5 --cold-slowdown 1 --window 2 4:1000:50 6:4000:50 6:8000:50 6:1000:50 6:20000:50 4:1000:50`, one seed, by windows of 2 s. The capacity is about 4,000 counts/s, and every failure is a 429.
+
+| Offered | Answered per second | p99, ms, keeping the backlog | **Refusing it** | The next two windows at 1,000/s |
+|---|---|---|---|---|
+| 8,000 | 3,830, 3,501, 3,425 | 2,056, 1,567, 334 | 1,225, 923, 348 | 305, 34 |
+| 20,000 | 3,370, 3,507, 3,409 | 1,654, 2,687, 367 | 1,157, 347, 349 | 296, 31 |
+
+A client that retries after `Retry-After` sees 2 to 3 s for the counts that it gets through. I first took that for the queue; the stage timers showed 0.35 s of `admission`.
+
 ## No gain
 
 | Attempt | Result |

@@ -46,3 +46,20 @@ With the scan gone, compiling and looking up names took 0.7 of 3.1 cores of work
 count is kept, with the outcome of its check for unknown tags and its digest. Those two hold until a save, replace, drop or restore (`TagState`). The list of operands, half of the memory, is not kept.
 
 The entry node still parses every count. Over half of that was the regular expressions that check a tag range's bounds, so the parser keeps the last 8,192 ranges.
+
+## Result
+
+A tenth of `analyst-local` in three ranges of 2^21 users, on three nodes that shared 8 cores of a busy machine, with compiled code. One run, whose answers were not checked. [The full size](scheduling-by-cost.md#result) is less favorable.
+
+| Load | p50, p99, ms | Workers' cores | Per count |
+|---|---|---|---|
+| 1,000 counts/s without repeats | 6, 29 | 2.1 | 2.1 ms |
+| 2,000 with 80% repeats | 4, 44 | 1.85 | 0.9 ms |
+
+In a profile of the second, the scans took 0.79 cores, and the changes of the repeats 0.47, or 0.1 ms per repeat and range. 74% of all counts of a range needed no scan, of the 80% that repeat.
+
+## Limits
+
+- **A start is cold.** At full size, 14,000 audiences at 15 to 20 ms each take 210 to 280 core-seconds, beside the new counts. That is over 20 s of all spare cores, so the first seconds refuse counts.
+- **A new day changes the text of every window,** 35% of the audiences. By the same arithmetic their scans add 11 to 15 cores for one period of the repeats.
+- A count that is repeated less often than every 30 s gains only on ranges without updates.

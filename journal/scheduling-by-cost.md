@@ -47,10 +47,25 @@ I had expected the pacer's waits to look like backlogs to `NodeScores`, and to s
 **With delegates the pacer only costs.** On 36 simulated nodes with some slow ones, seeds 1 and 2 had a p99 of 229 and 107 ms with it, and 120 and 132 without; another commit had 272.
 An aggregator has merged its cell's counts already, so only clusters without delegates pace.
 
+One thread with stored sets takes 1.84, 1.51 and 1.44 ms per analyst count of 8.4 million users in passes of 1, 32 and 128. With all cores on the memory it was not measured.
+
 ## Range size
 
 Every count pays for each range. The default limit was 160 MiB, or 2^19 analyst users; it now follows the node's memory up to 640 MiB. A first limit of 512 MiB still gave 2^20 users,
 because an import fills 70% of it and rounds down to a power of two.
+
+## Result
+
+`analyst-local` at full size, on an idle machine of 32 cores with heaps of 2 GiB and 36 ranges. Commit 5043695f added cost classes, the pacer, stored sets and repeated counts together, and alternated three times
+with its parent. Each run began right after a restart, so the compiler still took 3 cores. No answer was wrong.
+
+| Offered | The parent answers | 5043695f answers | Workers' cores | Per answered count |
+|---|---|---|---|---|
+| 1,000 counts/s without repeats | 191 to 209 | 780 to 799 | 17 to 17.7 | 22 ms |
+| 3,000 with 80% repeats, the first 20 s | 218 to 234 | 1,045 to 1,148 | | |
+| The next 20 s | | 1,505 to 1,575 | 18 to 19.4 | 12 ms |
+
+So scheduling and stored sets gain a factor of 4, and repeats a further 2 while an overload still refuses half of them. The parts of the first were not measured apart. **Both rates were missed.**
 
 ## Mistakes
 

@@ -46,6 +46,12 @@ On a second quarter machine, whose host withheld 8 to 12% of its time, the first
 
 I expected deoptimized vector kernels. The logs of four nodes showed 130 to 210 deoptimizations after the warm-up, and none in a vector loop.
 
+### Analysts' counts
+
+After a finished warm-up, one node on two saturated cores took 20 s to answer 400 analyst counts/s in time. Flight Recorder showed 166 deoptimizations in the first 30 s, none in a vector kernel.
+The longest compilations were those of code that the warm-up had never run: the check of a date range's days, and the digests after a drop. It now has ranges of days, repeats, a drop and a wide count.
+Their effect was not measured.
+
 ## A rolling restart
 
 A returning node looks idle, so coordinators gave it evaluations. Those waited for its backlog until their timeout of 1 s. A follower that is over 32 entries

@@ -141,6 +141,7 @@ public final class ClientQueues {
                 queue.lastRefusalNanos = now;
                 lastRefusalNanos = now;
                 query.refuser().run();
+                refuseStaleQueries(queue, now);
                 return;
             }
             changeQueryCount(queue, 1);
@@ -265,6 +266,15 @@ public final class ClientQueues {
             changeQueryCount(queue, -expired.size());
             expired.forEach(waiter -> waiter.query().refuser().run());
             removeIfDrained(queue);
+        }
+
+        /** The backlog from the start of an overload would otherwise be answered seconds late, and delay all that follows it. */
+        private void refuseStaleQueries(ClientQueue queue, long now) {
+            while (queue.waiters.size() > getRefusalThreshold(now)
+                    && now - queue.waiters.element().arrivalNanos > MAX_QUEUE_DELAY_NANOS) {
+                changeQueryCount(queue, -1);
+                queue.waiters.remove().query().refuser().run();
+            }
         }
 
         private void changeQueryCount(ClientQueue queue, int change) {

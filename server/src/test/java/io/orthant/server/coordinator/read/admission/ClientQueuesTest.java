@@ -62,6 +62,15 @@ class ClientQueuesTest {
     }
 
     @Test
+    void backlogFromTheStartOfAnOverloadIsNotAnsweredLate() {
+        runLoad(3_000, 9);
+        runLoad(6_000, 1);
+
+        assertThat(completedCount).isGreaterThan(6_000 / serviceMillis);
+        assertThat(Duration.ofNanos(maxLatencyNanos)).isLessThan(Duration.ofMillis(1_200));
+    }
+
+    @Test
     void refusesQueriesThatWouldTimeOut() {
         serviceMillis = 150;
         measureOverload(20_000, 50);
