@@ -308,6 +308,15 @@ def test_imports_a_table_of_user_attributes(client: orthant.Client, tmp_path: Pa
     assert client.count("plan:gold AND NOT region:north") == 1
 
 
+def test_imports_profiles_and_events(client: orthant.Client, tmp_path: Path) -> None:
+    path = tmp_path / "rows.csv"
+    path.write_text("user_id,tier,paid\n1,a,1.5\n1,b,2\n")
+    client.import_file(path, tag_columns="tier", value_columns=["paid"], upsert=True)
+    for increment_id in ["first", "first", "second"]:
+        client.import_file(path, tag_template="paid:{tier}", sum_column="paid", increment_id=increment_id)
+    assert client.count("SUM(tier:*) == 1 AND tier:b AND paid == 2 AND SUM(paid:*) == 7") == 1
+
+
 def test_repeated_import_fences_the_failed_attempt(
     client: Client, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:

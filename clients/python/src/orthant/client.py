@@ -73,6 +73,8 @@ _MAX_EXPORT_ATTEMPTS = 5
 _MAX_PARALLEL_EXPORT_ATTEMPTS = 2
 # The timeout limits a node's wait for a range. Retries and pauses of the transfer get this multiple of it.
 _TRANSFER_TIMEOUT_FACTOR = 12
+# A node writes the sums of events only after the whole body, and sends nothing meanwhile.
+_EVENTS_TIMEOUT_FACTOR = 120
 # The last bytes of a complete export. Behind an HTTP/1.0 proxy, nothing else reveals a truncation.
 _END_MARKER = b"\tend of export\n"
 
@@ -473,7 +475,7 @@ class Client:
         for name, columns in {"tag_columns": tag_columns, "value_columns": value_columns}.items():
             if column_list := columns if isinstance(columns, str) else ",".join(columns):
                 parameters[name] = convert_to_text(column_list)
-        timeout = self._write_timeout * _TRANSFER_TIMEOUT_FACTOR
+        timeout = self._write_timeout * (_TRANSFER_TIMEOUT_FACTOR if tag_template is None else _EVENTS_TIMEOUT_FACTOR)
         with get_producer_pool().lend_import_producer(Path(path), tag, replace) as producer:
             target = f"/v1/import?{urlencode({**parameters, **asdict(producer)})}"
             response = self._send(Request(Kind.COMMAND, target, Path(path), timeout))

@@ -23,6 +23,9 @@ final class ImportSender {
     /** A node reads up to 64 MiB before it writes, and the timeout applies to each of those writes. */
     private static final int STALL_TIMEOUT_FACTOR = 4;
 
+    /** A node writes the sums of events only after the whole body, and sends nothing meanwhile. */
+    private static final int EVENTS_TIMEOUT_FACTOR = 120;
+
     private final Dispatcher dispatcher;
     private final Duration timeout;
     private final ImportProducers producers = new ImportProducers();
@@ -39,7 +42,8 @@ final class ImportSender {
                     if (cancellation.isDone()) {
                         throw new CancellationException();
                     }
-                    CompletableFuture<byte[]> sent = sendBytes(createTarget(parameters, acquired), body);
+                    CompletableFuture<byte[]> sent =
+                            sendBytes(createTarget(parameters, acquired), body, getStallTimeout(parameters));
                     Futures.propagateCancellation(cancellation, sent);
                     return sent;
                 })
@@ -57,7 +61,8 @@ final class ImportSender {
         Permit permit = awaitPermit(identity);
         boolean hasSucceeded = false;
         try {
-            ImportResponse response = uploadStream(createTarget(parameters, permit), content);
+            ImportResponse response =
+                    uploadStream(createTarget(parameters, permit), content, getStallTimeout(parameters));
             hasSucceeded = true;
             return response;
         } finally {
@@ -78,22 +83,24 @@ final class ImportSender {
         }
     }
 
-    private CompletableFuture<byte[]> sendBytes(String target, byte[] body) {
-        Request request = new Request(
-                target, Request.BINARY, body, timeout.multipliedBy(STALL_TIMEOUT_FACTOR), RequestKind.COMMAND);
+    private Duration getStallTimeout(ImportParameters parameters) {
+        return timeout.multipliedBy(
+                parameters.columns().rules().tagTemplate() == null ? STALL_TIMEOUT_FACTOR : EVENTS_TIMEOUT_FACTOR);
+    }
+
+    private CompletableFuture<byte[]> sendBytes(String target, byte[] body, Duration stallTimeout) {
+        Request request = new Request(target, Request.BINARY, body, stallTimeout, RequestKind.COMMAND);
         return dispatcher.send(request, List.of(dispatcher.getEndpoints().chooseAny()));
     }
 
-    private ImportResponse uploadStream(String target, InputStream body) throws IOException {
+    private ImportResponse uploadStream(String target, InputStream body, Duration stallTimeout) throws IOException {
         dispatcher.refreshMembers();
         List<Endpoint> unreachable = new ArrayList<>();
         Endpoint endpoint = dispatcher.getEndpoints().chooseAny();
         while (true) {
             try {
                 return Bodies.parse(
-                        dispatcher
-                                .getTransport()
-                                .upload(endpoint.url, target, body, timeout.multipliedBy(STALL_TIMEOUT_FACTOR)),
+                        dispatcher.getTransport().upload(endpoint.url, target, body, stallTimeout),
                         ImportResponse.class);
             } catch (OrthantException e) {
                 if (e.getCode() == ErrorCode.TRANSPORT) {
