@@ -67,6 +67,9 @@ with its parent. Each run began right after a restart, so the compiler still too
 
 So scheduling and stored sets gain a factor of 4, and repeats a further 2 while an overload still refuses half of them. The parts of the first were not measured apart. **Both rates were missed.**
 
+The reference workload has neither patterns nor repeats. At a quarter of `local`, on three nodes that shared 8 cores with the load generator, 1,000 counts/s had a p50 of 10 ms and a p99 of 26 and 29 in two windows of one unchecked run.
+Storing their results, which no count uses, and estimating their cost took under 0.1 of the workers' 1.9 cores. The event loops took 0.6 cores, mostly in system calls, so replies still carry one result per range.
+
 ## Mistakes
 
 - **Plans were compiled once per range.** A frame above 256 KiB of plans dropped them whenever none of its tasks ran, which had been rare. On three cores per node, that and the
