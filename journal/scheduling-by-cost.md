@@ -29,9 +29,9 @@ Frames joined a pass only while it waited for a worker, so passes grew only once
 |---|---|
 | Larger batches at the entry nodes | With N entry nodes, a pass has 1/N of the counts for the same wait |
 | A wait that follows the mean utilization | Needs a time constant, and delays small passes as much as large ones |
-| **A token bucket of CPU time on the evaluating node** (`PassPacer`) | No wait below half of the cores. Above, the wait follows the cost of the passes, up to 40 ms |
+| **A token bucket of CPU time on the evaluating node** (`PassPacer`) | No wait below a share of the cores. Above, the wait follows the cost of the passes, up to a limit |
 
-Simulated, with 31 ranges, two cores per node, 300 µs per pass and 60 µs per count and range. The *main share* is that of a range's counts on its most used replica, on which stored sets depend.
+Simulated with a share of 50% and a limit of 40 ms, with 31 ranges, two cores per node, 300 µs per pass and 60 µs per count and range. The *main share* is that of a range's counts on its most used replica, on which stored sets depend.
 
 | Nodes | Counts/s | Counts per pass | Main share | p50, p99, ms | Cores |
 |---|---|---|---|---|---|
@@ -72,6 +72,10 @@ Storing their results, which no count uses, and estimating their cost took under
 
 ## Mistakes
 
+- **Large ranges and long passes ruined the reference workload.** On `local`, commit 3bc01cda saturated at 839 to 1,320 counts/s against the release's 1,891 to 2,249, with 18 to 30 ranges instead of 69.
+  The workers used only 12 to 16 cores, and applying took 2.3 to 4.7 instead of 1.1. My explanation, from reading: frames joined one pass until it was estimated at 40 ms, and the apply lock
+  starts no second pass while an update waits. So a range got about one core, and its updates copied after their wait of 20 ms. Passes now take frames up to 10 ms, and the pacer waits
+  from 60% of the cores on, for up to 20 ms. I had tested with four ranges per node and three cores, which hides this.
 - **Plans were compiled once per range.** A frame above 256 KiB of plans dropped them whenever none of its tasks ran, which had been rare. On three cores per node, that and the
   lookups of the new plans' names took about a third of the workers' time. A frame now keeps its plans to its end, within a sixteenth of the heap.
 - **Fewer rounds did not end an overload.** 24 cold simulated nodes with a quarter of a core each collapsed at 100 counts/s (`testkit/simulate overload --nodes 24 --window 4 20:100:0`).

@@ -22,7 +22,7 @@ class EvaluatorAffinityTest {
     private static final long RANGE_SIZE = 1 << 20;
     private static final CostModel EQUAL_MACHINES = new CostModel(20_000, 2, 2_000, 300_000, 60_000, 1, 100_000, 1);
 
-    private static final int COUNTS_PER_SECOND = 1_500;
+    private static final int COUNTS_PER_SECOND = 1_900;
 
     @Test
     void busyClusterKeepsEachRangeOnOneReplicaAndSharesItsPasses() {

@@ -12,8 +12,8 @@ import java.util.concurrent.atomic.AtomicLong;
  * down to it, or until the wait has reached its limit. See journal/scheduling-by-cost.md.
  */
 final class PassPacer {
-    private static final double TARGET_CORE_SHARE = 0.5;
-    private static final long MAX_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(40);
+    private static final double TARGET_CORE_SHARE = 0.6;
+    private static final long MAX_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
     /** Idle time is saved up for this long, so that a chance accumulation of counts delays none. */
     private static final long MAX_CREDIT_NANOS = TimeUnit.MILLISECONDS.toNanos(50);

@@ -23,8 +23,11 @@ import org.jspecify.annotations.Nullable;
  * it, so that under load the counts of many frames share one pass over the range.
  */
 final class RangeTask extends EvaluationTask {
-    /** The jobs of a task all end with it. In an overload, longer tasks would let all of them time out. */
-    private static final long MAX_ESTIMATED_NANOS = TimeUnit.MILLISECONDS.toNanos(40);
+    /**
+     * Half of the time for which updates wait before they copy. Passes and updates take turns, so further counts must form a second
+     * task, which runs beside the first. A longer pass would limit the range to one core.
+     */
+    private static final long MAX_ESTIMATED_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
     /** A task that has run this long is charged twice, since updates copy the version that it holds. */
     private static final long LONG_TASK_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
