@@ -99,3 +99,42 @@ A second model-written review read the changes from 6dcca73a to 8f1bfd17, withou
 | Rounds with several losses kill instead of stopping in order, and keep no predecessor after an orderly stop | **It avoids the limit of two voters,** which can lose writes without an error. The guarantees now say so, and `RebootTest` has its case. The change also excludes stops that demote nobody |
 | An excluded node must exit only if its directory lists a participant (seed 4934) | The check was wrong, but the replacement is weaker than it could be: it exempts a node whose seeds name a participant, and does not assert that the node has no replica |
 | The real-process scenarios give an emptied node a participant as its seed, and start consumers only beside a responding node | Both follow the documents, which were amended after the failures. The first is a known issue |
+
+## Changes during the work on storage, scheduling and admission
+
+A third model-written review read the changes to existing tests, simulator checks and planted bugs from bf960d9f to c7493a19, and ran nothing.
+It skipped package moves, mechanical changes of APIs, the golden schema files and new test classes. Of the replacements for deleted classes it read little more than the names of the tests.
+Claims that a test fails without its fix are the authors'. No change hides a loss or a wrong answer, and no overload scenario has another limit, load or seed.
+
+These are weaker:
+
+| Change | Verdict |
+|---|---|
+| `SimulatedProcess` runs `APPLY` tasks on no core | **It favors the product.** They cost no CPU time and never wait behind a pass, whereas small updates were applied on the event loop, which is charged. The omitted charge is only 2 µs per task, and the cost per message byte stays. That the kernel prefers these threads is an assumption, so simulated overloads say nothing about counts that delay the applying of updates |
+| `TagRangeSlicingTest` needs over 20 slices for 50 operands instead of 10 | **The test follows a regression.** A slice may cover five times as many names, since resolving one operand can no longer pause. The length of a slice now grows with the names of the node in one tag range |
+| `TagLimitTest.noRecurringWorkMakesUpdatesCopyNearTheLimit` (680f1303) | **Relaxed,** from no fork to two between 15 samples. The test is new since bf960d9f, and the comparison of digests is a valid reason. It still detects a fork every second or so |
+| `RetainedTagsTest.keepsTheUnsavedEditsOfAColdTagAndCountsThemOnceTheyAreSaved` expects over 4,096 bytes instead of 160,000 | **It no longer proves its name.** The bound before the checkpoint is still under 10,000, so a constant size passes both. It should compare the two sizes |
+| `UpdateRunnerTest` went with its class | **One case has no successor:** that a failed edit completes no job. `ApplyQueueTest` has no failing job; `WorkerPoolsTest` has only a failing task |
+| `bulkUpdateNamesTheDiskThatRefusesItWhileALargeDropSucceeds` has all disks low instead of one | The reason holds, since replicas now leave a low disk (`DiskSpaceTest`). But the error for a single low disk has lost this test |
+
+These are as strict, or stricter:
+
+| Change | Verdict |
+|---|---|
+| `SuddenStartScenarioTest` and `RetryOverloadScenarioTest` lose `@ExpectedToFail` | Same load and limits. The deleted `CollapseError` only classified the expected failure |
+| `pollsBeyondTheQueueCapacityDoNotCompareWaiters` loses it, and its 600 drops enter at three nodes | Same limit, and all drops must still be waiting. By the author's account, the mark had hidden that one node refused some of them |
+| Three tests lose it in `TagLimitTest`, `RetainedTagsTest` and `RecordMapsTest` (now `TagRecordsTest`) | The first measures the node's dictionary, still against a sixth of the heap. The second has a tenth of its limit. The third has an exact bound |
+| `RebootTest` gains an expected failure | A new test of the limit of two voters, which the README lists |
+| `IdentityRun` no longer lets delayed messages arrive before the orderly stop | Stricter; it undoes the change criticized above |
+| `ReplicaInvariants` skips a replica that is being edited, and also compares `RangeAttributes` | Sound: simulated tasks are atomic, and the next check sees the replica |
+| The models and `TokenWorkload` add values, assignments, intervals and definitions | Stricter. Each seed now gives another run, so earlier seeds reproduce nothing |
+| `SimulatedTransport` ignores the deadline of a message | It does not favor the product, but only `NettyTransportTest` covers that drop. `MessageCostMeter` keeps its costs |
+| `refusesRequestsBeyondItsLimitsAndRecovers` allows over 1,000 anonymous requests | Sound: it asserts the limit of 1,000 producers itself, and still checks each outcome |
+| `leaderWithALowDiskSpillsNothing` accepts n2 as the leader | Sound: a low disk now hands over the leadership. Same timeout |
+| `idleLogStopsRotatingAlthoughItsImagesAreLarge` allows one rotation in 30 s instead of none in 5 s | Sound: a log that keeps rotating still fails |
+| `WarmStartTest` expects the controller before the end of the warm-up | The intended change of order; equally exact |
+| `TagLimitTest` has smaller heaps and 5,000 more masks; the tests of the limit on references are deleted; `PendingSplitTest` uses the limit on producers | They follow the smaller names, the absent empty copies and the removed limit |
+| `PinHeapTest`, `QueryMemoryTest` and `RetentionScenarioTest` have other data | Same bounds. The old data no longer reaches the code under test |
+| `QueryCostTest` observes the classes of frames | It tests behavior instead of a removed function. Its expensive cases are larger: 20 samples instead of 3, and 2,000 operands instead of 1,000 |
+| `FormatVersionTest` compares the decoders of format 3; `NodeCellsTest` omits the new role | The frozen schemas and the earlier roles are checked as before |
+| 28 planted bugs have new paths or context | Each breaks the same rule. I found no record that the simulator still detects them after the changes to applying and to its workload |
