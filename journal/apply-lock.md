@@ -30,13 +30,20 @@ One node on 8 cores that it shared with the load generator, TLS, 12.6 million re
 
 | Variant | Count p50, ms | Count p99, ms | Update p50, ms | Cores of the apply threads |
 |---|---|---|---|---|
-| **A run waits up to 20 ms** | 2.3, 4.2, 2.7 | 11, 29, 15 | 8.3, 12.5, 9.0 | 0.33, 0.38, 0.37 |
+| A run waits up to 20 ms | 2.3, 4.2, 2.7 | 11, 29, 15 | 8.3, 12.5, 9.0 | 0.33, 0.38, 0.37 |
 | A run waits up to 2 ms | 4.1, 2.8, 2.3 | 32, 17, 10 | 11.6, 9.3, 8.3 | 0.37, 0.38, 0.37 |
 | No lock: a run never waits, and copies what a count holds | 4.8, 2.9, 2.2 | 25, 14, 99 | 15.3, 9.3, 8.0 | 0.51, 0.47, 0.40 |
 
 The latencies follow the machine's noise, not the variant, so the lock's cost to counts is below what this method resolves. It saves a fifth of the apply CPU at this
 low load of counts. The hottest range was locked for about 2 ms per run, 90 times a second, and a run waited 0.2 to 0.8 ms on average.
-The wait stays at 20 ms, since passes on larger ranges take longer than 2 ms.
+
+## The length of the wait
+
+That test hid a collapse. On the whole `local` profile, nine nodes with 18 to 30 ranges saturated at 839 to 1,320 counts/s, against 1,891 to 2,249 in 0.3.0. At 1,000 counts/s the apply threads took 2.3 to 4.7 cores,
+and 1.1 without counts, so runs were copying. Passes were allowed 40 ms of CPU and shared the workers, but a run waited only 20 ms. A timeout is the worst case of both options: new counts wait for the timeout, and then for the copy.
+
+So the wait is now 100 ms, and a pass ends at 10 ms. A wide count releases the lock by itself after 20 ms, so that one client's heavy queries delay the others' counts no longer than before.
+Both changes come from reading the code; their gains were not measured separately.
 
 ## Wrong guesses
 

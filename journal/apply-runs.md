@@ -42,6 +42,11 @@ One node on 8 cores that it shared with the load generator, TLS, 12.6 million re
 **Shared entries made no measurable difference here,** since a request has 5,000 pairs for 5 ranges. They are meant for many small parts, which was not measured.
 Checkpoints explain most of the difference in cores at 3 million. Parallel tasks cut the hottest range's edit phase from 370 to 260 ns per pair, with the generator taking the idle cores.
 
+With 25 million users and the generator on other, overloaded cores, the node reached 4.3 and 4.4 million pairs/s on 5.1 and 5.7 cores, and 3.0 and 3.1 with one task per run. Three other rows
+with parallel tasks gave 1.7 to 3.9 million. In them and in the rows with one task, the generator ran out of connections while the node had idle cores. **So 5 million is not shown.**
+
+Three nodes with 12.6 million users took 3.0 cores for 500,000 pairs/s, with 0 wrong answers: 1.1 to 1.2 for applying, 0.4 to 0.5 for the loops, and 0.3 to 0.6 for checkpoints. **The target of 1.5 is missed.**
+
 ## What limits it
 
 At 4 million pairs/s the hottest range got 2 million, and was busy for 95% of the time: 33% in the serial phase, 7% sorting, 42% in tasks, and 13% waiting for threads.

@@ -77,7 +77,7 @@ class UpdateRunTest extends ReplicaHostFixture {
         ViewLease running = leader.leaseView(0).join();
         CompletableFuture<Outcome> write = startWrite("p", 1, Kind.ADD, 10);
         simulation.waitUntil(() -> leader.getRaft().getCommitIndex() > leader.getAppliedIndex(), TIMEOUT);
-        simulation.runFor(Duration.ofMillis(10));
+        simulation.runFor(Duration.ofMillis(60));
         CompletableFuture<ViewLease> waiting = leader.leaseView(0);
         assertThat(write).isNotDone();
         assertThat(waiting).isNotDone();

@@ -62,8 +62,11 @@ public final class Applier {
     /** A version is published at least this often during a load. */
     private static final int MAX_BULK_RUN_BYTES = 4 << 20;
 
-    /** How long a run waits for the running counts before it copies what it edits. New counts wait meanwhile. */
-    private static final long MAX_LOCK_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+    /**
+     * How long a run waits for the running counts before it copies what it edits. New counts wait for both, so it is well above the time
+     * that the passes of a saturated node take while they share the workers.
+     */
+    private static final long MAX_LOCK_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
     /** An edit of a list takes several times as long as one of a bitset, so tasks of equal size end far apart. */
     private static final int TASKS_PER_CORE = 3;

@@ -24,13 +24,16 @@ import org.jspecify.annotations.Nullable;
  */
 final class RangeTask extends EvaluationTask {
     /**
-     * Half of the time for which updates wait before they copy. Passes and updates take turns, so further counts must form a second
-     * task, which runs beside the first. A longer pass would limit the range to one core.
+     * Passes and updates take turns, so further counts must form a second task, which runs beside the first. A longer pass would limit the
+     * range to one core.
      */
     private static final long MAX_ESTIMATED_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
     /** A task that has run this long is charged twice, since updates copy the version that it holds. */
     private static final long LONG_TASK_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+    /** A wide task lets updates pass this long after its start, so that it delays the narrow counts behind them by no more. */
+    private static final long MAX_WIDE_LOCK_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
     private final CountServices services;
     private final WorkerLoad load;
@@ -41,6 +44,7 @@ final class RangeTask extends EvaluationTask {
     private final Map<FrameWork.Slot, Evaluation> evaluations = new HashMap<>();
     private @Nullable CompletableFuture<@Nullable ViewLease> requestedLease;
     private @Nullable ViewLease lease;
+    private long leaseStartNanos;
     private long sliceStartNanos;
     private long earlierSliceNanos;
     private int jobCount;
@@ -102,7 +106,7 @@ final class RangeTask extends EvaluationTask {
         if (earlierSliceNanos > LONG_TASK_NANOS) {
             SlicedThread.chargeTime(sliceNanos);
         }
-        if (!hasEnded && lease != null && (firstWork.getCostClass() == CostClass.BULK || findAwaitedMemory() != null)) {
+        if (!hasEnded && lease != null && mustReleaseLock(sliceStartNanos + sliceNanos)) {
             // The next slice may be far off, and other counts would wait behind the updates that wait for this one.
             lease.releaseLock();
         }
@@ -137,6 +141,7 @@ final class RangeTask extends EvaluationTask {
     @Override
     void startTask() {
         if (lease != null) {
+            leaseStartNanos = load.getNanoTime();
             addCleanup(lease::close);
         }
     }
@@ -205,6 +210,15 @@ final class RangeTask extends EvaluationTask {
 
     synchronized boolean isTaken() {
         return view == null;
+    }
+
+    private boolean mustReleaseLock(long now) {
+        return findAwaitedMemory() != null
+                || switch (firstWork.getCostClass()) {
+                    case NARROW -> false;
+                    case WIDE -> now - leaseStartNanos >= MAX_WIDE_LOCK_NANOS;
+                    case BULK -> true;
+                };
     }
 
     private long getMaxJobCount() {
