@@ -117,7 +117,7 @@ final class RangeTask extends EvaluationTask {
     synchronized boolean prepareStart() {
         while (true) {
             if (requestedLease == null) {
-                requestedLease = source.leaseView();
+                requestedLease = requestLease();
             }
             if (!requestedLease.isDone()) {
                 return false;
@@ -212,13 +212,14 @@ final class RangeTask extends EvaluationTask {
         return view == null;
     }
 
+    /** A bulk task is throttled, so even its first slice may come long after the grant. */
+    private CompletableFuture<@Nullable ViewLease> requestLease() {
+        return firstWork.getCostClass() == CostClass.BULK ? source.leaseViewWithoutLock() : source.leaseView();
+    }
+
     private boolean mustReleaseLock(long now) {
         return findAwaitedMemory() != null
-                || switch (firstWork.getCostClass()) {
-                    case NARROW -> false;
-                    case WIDE -> now - leaseStartNanos >= MAX_WIDE_LOCK_NANOS;
-                    case BULK -> true;
-                };
+                || (firstWork.getCostClass() == CostClass.WIDE && now - leaseStartNanos >= MAX_WIDE_LOCK_NANOS);
     }
 
     private long getMaxJobCount() {

@@ -11,6 +11,16 @@ interface ViewSource {
     /** Must be called exactly once. Yields null if the range cannot be evaluated any more. See {@link LocalReplica#leaseView}. */
     CompletableFuture<@Nullable ViewLease> leaseView();
 
+    /** Replaces the call of {@link #leaseView}. No update waits for its lease. */
+    default CompletableFuture<@Nullable ViewLease> leaseViewWithoutLock() {
+        return leaseView().<@Nullable ViewLease>thenApply(lease -> {
+            if (lease != null) {
+                lease.releaseLock();
+            }
+            return lease;
+        });
+    }
+
     /**
      * Returns a source of the version that is the newest when the worker starts, so that a waiting task delays no update. That
      * version is at least as fresh as {@code freshView}, and has the same descriptor.
@@ -29,14 +39,8 @@ interface ViewSource {
 
     /** Like {@link #ofNewest}, but takes the version as soon as possible. No update waits for its lease. */
     static ViewSource ofEarliest(LocalReplica replica, ReadView freshView) {
-        CompletableFuture<@Nullable ViewLease> earliest = ofNewest(replica, freshView)
-                .leaseView()
-                .<@Nullable ViewLease>thenApply(lease -> {
-                    if (lease != null) {
-                        lease.releaseLock();
-                    }
-                    return lease;
-                });
+        CompletableFuture<@Nullable ViewLease> earliest =
+                ofNewest(replica, freshView).leaseViewWithoutLock();
         return () -> earliest;
     }
 
