@@ -52,7 +52,7 @@ One thread with stored sets takes 1.84, 1.51 and 1.44 ms per analyst count of 8.
 ## Range size
 
 Every count pays for each range. The default limit was 160 MiB, or 2^19 analyst users; it now follows the node's memory up to 640 MiB. A first limit of 512 MiB still gave 2^20 users,
-because an import fills 70% of it and rounds down to a power of two.
+because an import fills 70% of it and rounds down to a power of two. **That default was reverted;** see [range-size.md](range-size.md).
 
 ## Result
 

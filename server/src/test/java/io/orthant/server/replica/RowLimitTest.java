@@ -36,7 +36,7 @@ class RowLimitTest extends ReplicaHostFixture {
                 .isEqualTo(Outcome.BUSY);
         assertThat(addUser(0, 5 * CHUNK_SIZE)).isEqualTo(Outcome.DONE);
         assertThat(hosts.get("n1").findReplica(0).getStatus().storedBytes())
-                .isGreaterThan(PlacementOptions.MAX_DEFAULT_RANGE_BYTES);
+                .isGreaterThan(PlacementOptions.MANY_TAGS_RANGE_BYTES);
     }
 
     @Test

@@ -4,7 +4,6 @@ import io.orthant.server.http.HttpOptions;
 import io.orthant.server.node.Node;
 import io.orthant.server.node.NodeOptions;
 import io.orthant.server.placement.cluster.PlacementOptions;
-import io.orthant.server.runtime.ResidentBudget;
 import io.orthant.server.security.SecurityOptions;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -100,9 +99,8 @@ public final class ServerCommand implements Callable<Integer> {
     @Option(
             names = "--range-bytes",
             paramLabel = "N",
-            description =
-                    "The size above which a range splits. Default: 1/48 of the memory, and at most a third of the heap, between 160 and 640 MiB.")
-    private @Nullable Long rangeBytes;
+            description = "The size above which a range splits. Default: ${DEFAULT-VALUE}.")
+    private long rangeBytes = PlacementOptions.DEFAULT_RANGE_BYTES;
 
     @Option(names = "--manual-placement", description = "Turn off automatic splits and balancing. Repair still runs.")
     private boolean isPlacementManual;
@@ -136,11 +134,7 @@ public final class ServerCommand implements Callable<Integer> {
                         new SecurityOptions(securityDirectory, allowsInsecure),
                         slowQueryThreshold,
                         backupDirectory,
-                        rangeBytes != null
-                                ? rangeBytes
-                                : PlacementOptions.computeDefaultRangeBytes(
-                                        ResidentBudget.readTotalBytes(),
-                                        Runtime.getRuntime().maxMemory()),
+                        rangeBytes,
                         !isPlacementManual),
                 Duration.ofSeconds(warmUpSeconds));
         Runtime.getRuntime().addShutdownHook(new Thread(node::close, "shutdown"));

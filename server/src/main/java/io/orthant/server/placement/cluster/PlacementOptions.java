@@ -13,14 +13,12 @@ import java.util.List;
  */
 public record PlacementOptions(
         String address, String httpUrl, String zone, List<String> seedAddresses, long rangeBytes, boolean isAutomatic) {
-    /** The default on a small node. It holds 2^20 users of the reference workload with room to grow, and moves in about a second. */
+    /**
+     * Holds 2^20 users of the reference workload with room to grow, and moves in about a second. With a million tags, {@link
+     * #MANY_TAGS_RANGE_BYTES} saves memory and time per count, but it halves the reference workload's count rate (journal/range-size.md).
+     */
     public static final long DEFAULT_RANGE_BYTES = 160L << 20;
 
-    /** Every count pays for each range, and each range for each of its tags. A larger range would take too long to move. */
-    public static final long MAX_DEFAULT_RANGE_BYTES = 640L << 20;
-
-    /** Returns the default of {@code rangeBytes} on a node with this memory, and this heap for checkpoints and splits. */
-    public static long computeDefaultRangeBytes(long memoryBytes, long heapBytes) {
-        return Math.clamp(Math.min(memoryBytes / 48, heapBytes / 3), DEFAULT_RANGE_BYTES, MAX_DEFAULT_RANGE_BYTES);
-    }
+    /** Holds 2^21 users of the analyst workload. A larger range would take too long to move. */
+    public static final long MANY_TAGS_RANGE_BYTES = 640L << 20;
 }
