@@ -35,3 +35,18 @@ They did not restore the rate. **Why the workers need 1.6 times the CPU time on 
 | **160 MiB, as released** | No workload is slower for its ranges than before |
 
 `bench local` passes 640 MiB for the analyst profiles, so **their figures, the memory included, are not those of the default.** They were not measured at full size with 160 MiB.
+
+## Where the cores go with 160 MiB
+
+`local` at commit ee0f9c41, three runs that alternated with release 0.3.0; [performance.md](../docs/performance.md#counts-and-updates) has their latencies. Cores by thread, over all nine nodes:
+
+| Threads | 1,000 counts/s | Updates alone | Saturated |
+|---|---|---|---|
+| Count workers | 9.6 to 10.1 | | 14.6 to 17.9 |
+| Event loops | 3.8 to 4.1 | 0.7 to 0.9 | 2.3 to 2.4 |
+| Applying | 1.8 | 1.1 to 1.4 | 1.8 to 1.9 |
+| Young collections | 0.7 to 0.8 | 0.1 to 0.3 | 1.2 to 1.6 |
+| HTTP | 0.7 to 0.8 | 0.1 | 1.4 |
+| Log | 0.5 | 0.3 to 0.4 | 0.4 |
+
+The p99 fell from about 116 ms to between 30 and 54, but the saturated rate is 4 to 19% below that of the release's preceding run. A count takes the workers 9.4 to 10 ms at both rates, so larger passes gain nothing here. That is the next thing to profile.
