@@ -36,7 +36,8 @@ A drop already treated a missing copy as "no members". A replace now does the sa
 - The switch now depends on ownership, which no file stores. A renumbering repeats switches on a store that it has loaded, so it must set the range's birth time before each one.
 - A prefix renews the add time of the tags that it empties, as before. An interval does not, so tags that have left the nightly input can expire.
 - Old `Stage` entries apply in the new way. Replicas that stopped on different sides of one differ in empty copies and in the set of the input's users, so the digest omits both. They reach the same
-  content at the switch, with one exception: if a split comes between the upgrade and that switch, the right halves can differ in which empty tags they own.
+  content at the switch. That first failed if a split came between the upgrade and the switch: an empty copy made the right half own its tag. Now ownership applies to copies too, so an
+  inherited one without members counts as absent.
 
 `TagSet` is part of log entries, which do not name their format. So `ApplyWrite` got a new type index, and the old ones are decoded with `TagFormat3`.
 

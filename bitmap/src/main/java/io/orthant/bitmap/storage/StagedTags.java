@@ -8,6 +8,7 @@ import io.orthant.bitmap.ids.IdSets;
 import io.orthant.bitmap.ids.UpdateBatch;
 import io.orthant.bitmap.names.TagDictionary;
 import io.orthant.bitmap.rows.RowSet;
+import java.util.List;
 import java.util.function.UnaryOperator;
 
 /** Fills, switches and discards staged copies, which are internal tags under {@link TagKey#toStagedKey}. */
@@ -44,6 +45,7 @@ final class StagedTags {
     void switchTags(TagSwitch tagSwitch) {
         addKnownUsers(readCopy(tagSwitch.newUsersTag()));
         TagSet targets = tagSwitch.targets();
+        discardInheritedEmptyCopies(new TagSet(List.of(), targets.prefixes(), targets.intervals()));
         TagSet stampedTargets = new TagSet(targets.names(), targets.prefixes());
         RangeVersion version = new RangeVersion(content);
         for (int tagId : content.listIds(targets, UnaryOperator.identity())) {
@@ -68,6 +70,20 @@ final class StagedTags {
                         copyId,
                         pin.provideId(
                                 TagKey.of(content.names, copyId).toLiveKey().getName()));
+                writer.dropTag(copyId);
+            }
+        }
+    }
+
+    /**
+     * Like a live tag, a copy that a right half has from its parent counts only while it has members. So it does not matter whether a
+     * replica has staged empty copies, as release 0.3.0 did.
+     */
+    private void discardInheritedEmptyCopies(TagSet targets) {
+        UnaryOperator<RowSet> rowFilter = content.createRowFilter();
+        for (int copyId : content.listIds(targets, TagKey::toStagedKey)) {
+            if (Slots.getAddSeconds(content.directory.findSlot(copyId)) < content.birthSeconds
+                    && rowFilter.apply(content.readRows(copyId)).countRows(0) == 0) {
                 writer.dropTag(copyId);
             }
         }

@@ -156,6 +156,35 @@ class TagStagerTest {
         assertThat(store.getVersion().hasTag("p:a")).isFalse();
     }
 
+    /** A replica that applied the {@code Stage} step in release 0.3.0 has an empty copy of every target, and the others have none. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void replaceAcrossASplitDoesNotDependOnEmptyCopies(boolean hasEmptyCopies) {
+        List<String> tags = List.of("p:absent", "p:left", "p:right", "p:updated");
+        tags.forEach(tag -> stager.applyUpdates(createAdd(tag, 1, IdSet.CHUNK_SIZE)));
+        stager.stageOperation(new TagStep.Stage(1, new TagOperation.Replace(TagSet.ofPrefix("p:"))));
+        for (String tag : hasEmptyCopies ? tags : List.<String>of()) {
+            store.stageUpdates(new UpdateBatch.Builder()
+                    .append(UpdateBatch.Kind.CLEAR, tag)
+                    .build());
+        }
+        stager.stageMembers(new TagStep.StageMembers(1, createAdd("p:left", 2).getBytes()));
+        stager.stageMembers(new TagStep.StageMembers(
+                1, createAdd("p:right", IdSet.CHUNK_SIZE + 1).getBytes()));
+
+        try (RangeStore right = store.splitOff(IdSet.CHUNK_SIZE)) {
+            right.disownTags();
+            TagStager rightStager = new TagStager(stager.getVersions(), right);
+            rightStager.applyUpdates(createAdd("p:updated"));
+            rightStager.resolveOperation(new TagStep.Resolve(1, true, 0));
+            stager.resolveOperation(new TagStep.Resolve(1, true, 0));
+
+            assertThat(right.getVersion().listTags("", null, 9)).containsExactly("p:right", "p:updated");
+            assertThat(right.countPairs(TagSet.ofPrefix("p:"))).isEqualTo(1);
+            assertThat(store.getVersion().listTags("", null, 9)).isEqualTo(tags);
+        }
+    }
+
     private static UpdateBatch createAdd(String tag, long... userIds) {
         return new UpdateBatch.Builder()
                 .append(UpdateBatch.Kind.ADD, tag, IdSet.of(userIds))
