@@ -8,7 +8,7 @@ import java.time.Duration;
 import java.util.Map;
 import java.util.Objects;
 
-/** Delays the fsync calls of a process through a preloaded C library. It needs Linux and {@code cc}. */
+/** Delays the fsync calls of a process, or lowers the free space that it sees, through a preloaded C library. It needs Linux and {@code cc}. */
 final class SlowDiskLibrary {
     private final Path directory;
     private final Path library;
@@ -25,10 +25,14 @@ final class SlowDiskLibrary {
     }
 
     Map<String, String> getEnvironment() {
-        return Map.of("LD_PRELOAD", library.toString(), "ORTHANT_FSYNC_DELAY_DIRECTORY", directory.toString());
+        return Map.of("LD_PRELOAD", library.toString(), "ORTHANT_DISK_FAULT_DIRECTORY", directory.toString());
     }
 
     void setDelay(long processId, Duration delay) throws IOException {
-        Files.writeString(directory.resolve(Long.toString(processId)), Long.toString(delay.toMillis()));
+        Files.writeString(directory.resolve(processId + ".delay"), Long.toString(delay.toMillis()));
+    }
+
+    void setFreeSpace(long processId, int mebibytes) throws IOException {
+        Files.writeString(directory.resolve(processId + ".free"), Integer.toString(mebibytes));
     }
 }

@@ -81,7 +81,7 @@ public final class TestCluster implements AutoCloseable {
             return this;
         }
 
-        /** Enables {@link #setFsyncDelay}, which needs {@code cc}. */
+        /** Enables {@link #setFsyncDelay} and {@link #setFreeSpace}, which need {@code cc}. */
         public Builder withSlowDisks() {
             hasSlowDisks = true;
             return this;
@@ -197,10 +197,28 @@ public final class TestCluster implements AutoCloseable {
         sendSignal(nodeId, "CONT");
     }
 
+    /** Lets the node run for only a tenth of each {@code period}, and returns after {@code duration}. */
+    public void throttleNode(String nodeId, Duration period, Duration duration) throws IOException {
+        long endNanos = System.nanoTime() + duration.toNanos();
+        while (System.nanoTime() < endNanos) {
+            Commands.runCommand(
+                    "sh",
+                    "-c",
+                    "kill -s STOP $0; sleep $1; kill -s CONT $0",
+                    Long.toString(cluster.getNode(nodeId).pid()),
+                    Double.toString(period.toMillis() * 0.9 / 1e3));
+            Waits.sleep(period.dividedBy(10));
+        }
+    }
+
+    /** Makes the node's current process see {@code mebibytes} of free disk space, or with 0 the real amount. */
+    public void setFreeSpace(String nodeId, int mebibytes) throws IOException {
+        getSlowDisks().setFreeSpace(cluster.getNode(nodeId).pid(), mebibytes);
+    }
+
     /** Delays each fsync of the node's current process. */
     public void setFsyncDelay(String nodeId, Duration delay) throws IOException {
-        Objects.requireNonNull(slowDisks, "the cluster was started without withSlowDisks()")
-                .setDelay(cluster.getNode(nodeId).pid(), delay);
+        getSlowDisks().setDelay(cluster.getNode(nodeId).pid(), delay);
     }
 
     /** Waits until a count succeeds through every node. */
@@ -254,6 +272,10 @@ public final class TestCluster implements AutoCloseable {
                 Files.delete(path);
             }
         }
+    }
+
+    private SlowDiskLibrary getSlowDisks() {
+        return Objects.requireNonNull(slowDisks, "the cluster was started without withSlowDisks()");
     }
 
     private void sendSignal(String nodeId, String signal) throws IOException {

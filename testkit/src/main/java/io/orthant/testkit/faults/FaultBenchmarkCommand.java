@@ -12,7 +12,12 @@ import io.orthant.benchmarks.result.TextReport;
 import io.orthant.benchmarks.workload.Dataset;
 import io.orthant.benchmarks.workload.Profile;
 import io.orthant.benchmarks.workload.Workload;
+import io.orthant.cli.cluster.LocalCluster;
+import io.orthant.cli.cluster.LocalClusterOptions;
+import io.orthant.cli.cluster.Ports;
+import io.orthant.cli.command.admin.ClusterCommand;
 import io.orthant.client.OrthantClient;
+import io.orthant.server.placement.cluster.PlacementOptions;
 import io.orthant.testkit.cluster.TestCluster;
 import io.orthant.testkit.cluster.Waits;
 import java.io.IOException;
@@ -29,6 +34,7 @@ import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
@@ -42,6 +48,7 @@ final class FaultBenchmarkCommand implements Callable<Integer> {
     private static final Duration EVENT_DELAY = Duration.ofMillis(1_500);
 
     private static final int IMPORT_THREAD_COUNT = 16;
+    private static final int ANALYST_CORE_COUNT = 8;
     private static final int BURST_SIZE = 300;
     private static final int EXPORT_COUNT = 300;
     private static final int STALLED_EXPORT_COUNT = 30;
@@ -60,7 +67,10 @@ final class FaultBenchmarkCommand implements Callable<Integer> {
     @Spec
     CommandSpec spec = CommandSpec.create();
 
-    @Option(names = "--work-dir", required = true, description = "A new directory for the cluster and result.json.")
+    @Option(
+            names = "--work-dir",
+            required = true,
+            description = "For the cluster and result.json. A loaded cluster in it is used again.")
     Path workDirectory = Path.of("");
 
     @Option(
@@ -93,8 +103,16 @@ final class FaultBenchmarkCommand implements Callable<Integer> {
     @Nullable
     Double updatesPerSecond;
 
-    @Option(names = "--nodes", description = "Default: ${DEFAULT-VALUE}.")
-    int nodeCount = 9;
+    @Option(names = "--nodes", description = "Default: 9, or 3 for an analyst profile.")
+    @Nullable
+    Integer nodeCount;
+
+    @Option(names = "--restarted-nodes", paramLabel = "COUNT", description = "In a rolling restart (default: all).")
+    int restartedNodeCount = Integer.MAX_VALUE;
+
+    @Option(names = "--base-port", paramLabel = "P", description = "Of a new cluster (default: any free ports).")
+    @Nullable
+    Integer basePort;
 
     @Option(names = "--heap", paramLabel = "SIZE", description = "Of each node (default: ${DEFAULT-VALUE}).")
     String heap = "2g";
@@ -132,6 +150,10 @@ final class FaultBenchmarkCommand implements Callable<Integer> {
             throw new ParameterException(
                     spec.commandLine(), "--secure needs --scenarios without network_cut, zone_cut and slow_network");
         }
+        if (needsProxies && LocalCluster.exists(workDirectory)) {
+            throw new ParameterException(
+                    spec.commandLine(), "network_cut, zone_cut and slow_network need a new --work-dir");
+        }
         Dataset dataset = profile.createDataset(seed);
         dataset = userCount == null ? dataset : dataset.withUserCount(userCount);
         if (dataset.workload() != Workload.REFERENCE
@@ -147,15 +169,14 @@ final class FaultBenchmarkCommand implements Callable<Integer> {
             System.setProperty(
                     "java.class.path", serverLibrary.resolve("orthant.jar").toString());
         }
+        LocalClusterOptions options = createClusterOptions(dataset.workload() == Workload.ANALYST);
         TestCluster.Builder builder = TestCluster.builder(workDirectory)
-                .nodeCount(nodeCount)
-                .withOptions(options -> (isSecure ? options.withSecurity() : options)
-                        .withHeap(heap)
-                        .withServerArguments(index -> List.of("--zone", "z" + index % ScenarioPlayer.ZONE_COUNT)));
+                .nodeCount(options.nodeCount())
+                .withOptions(_ -> options);
         if (needsProxies) {
             builder.withProxies();
         }
-        if (scenarios.contains(Scenario.SLOW_DISK)) {
+        if (scenarios.contains(Scenario.SLOW_DISK) || scenarios.contains(Scenario.FULL_DISK)) {
             builder.withSlowDisks();
         }
         try (TestCluster cluster = builder.start();
@@ -164,18 +185,41 @@ final class FaultBenchmarkCommand implements Callable<Integer> {
                         .urls(cluster.getUrl(ScenarioPlayer.ENDPOINT_NODE_ID))
                         .build();
                 ClientGroup group = ClientGroup.createSingle()) {
-            new DatasetLoader(cluster.getClient(), group, dataset).loadDataset(IMPORT_THREAD_COUNT);
+            if (DatasetLoader.findLoadedDataset(cluster.getClient()) == null) {
+                new DatasetLoader(cluster.getClient(), group, dataset).loadDataset(IMPORT_THREAD_COUNT);
+            }
             BenchmarkRun run = new BenchmarkRun(
                     new ClusterClients(
                             cluster.getClient(), cluster.getLauncher().createClientBuilder()),
                     group,
                     seed);
             try (TagOperationWorkload tagOperations =
-                            hasTagOperations ? new TagOperationWorkload(cluster, dataset, run) : null;
+                            hasTagOperations ? new TagOperationWorkload(cluster, run.getDataset(), run) : null;
                     CompetingWork competitor = new CompetingWork(cluster, run)) {
-                return runScenarios(cluster, endpointClient, dataset, run, competitor, tagOperations) ? 0 : 1;
+                return runScenarios(cluster, endpointClient, run.getDataset(), run, competitor, tagOperations) ? 0 : 1;
             }
         }
+    }
+
+    /** The nodes of an analyst profile are sized like those of {@code orthant bench local}. */
+    private LocalClusterOptions createClusterOptions(boolean isAnalyst) {
+        int nodes = Objects.requireNonNullElse(nodeCount, isAnalyst ? 3 : 9);
+        boolean hasSpareCores = isAnalyst && Runtime.getRuntime().availableProcessors() > nodes * ANALYST_CORE_COUNT;
+        List<String> jvmOptions =
+                new ArrayList<>(hasSpareCores ? List.of("-XX:ActiveProcessorCount=" + ANALYST_CORE_COUNT) : List.of());
+        jvmOptions.addAll(ClusterCommand.getJvmOptions());
+        List<String> sharedArguments =
+                isAnalyst ? List.of("--range-bytes=" + PlacementOptions.MANY_TAGS_RANGE_BYTES) : List.of();
+        return new LocalClusterOptions(
+                nodes,
+                basePort == null ? Ports.findFreeBlock(2 * nodes) : basePort,
+                heap,
+                isSecure,
+                false,
+                index -> Stream.concat(
+                                sharedArguments.stream(), Stream.of("--zone", "z" + index % ScenarioPlayer.ZONE_COUNT))
+                        .toList(),
+                jvmOptions);
     }
 
     /** Returns whether every answer was right. */
@@ -191,7 +235,12 @@ final class FaultBenchmarkCommand implements Callable<Integer> {
         if (tagOperations != null) {
             tagOperations.startClients();
         }
-        ScenarioPlayer player = new ScenarioPlayer(cluster, dataset, competitor, overloadRates);
+        ScenarioPlayer player = new ScenarioPlayer(
+                cluster,
+                dataset,
+                competitor,
+                overloadRates,
+                Math.min(restartedNodeCount, cluster.getNodeIds().size()));
         ScenarioSummary summary = new ScenarioSummary();
         TextReport report = new TextReport(output);
         Path resultFile = workDirectory.resolve("result.json");
@@ -255,7 +304,7 @@ final class FaultBenchmarkCommand implements Callable<Integer> {
         Measurement measurement = run.measureLoad(
                 new LoadSettings(
                         warmUp,
-                        scenario.getDurationSeconds(),
+                        player.getDurationSeconds(scenario),
                         isIdle ? 0 : Objects.requireNonNullElse(countsPerSecond, (double) profile.getCountsPerSecond()),
                         isIdle ? 0 : Objects.requireNonNullElse(updatesPerSecond, defaults.updatesPerSecond()),
                         defaults.connectionCount(),

@@ -14,12 +14,18 @@ enum Scenario {
     KILL(25),
     NETWORK_CUT(10),
     SLOW_DISK(9),
+    /** The node sees almost no free disk space. */
+    FULL_DISK(12),
+    /** The node runs for 10 ms of every 100, as under a CPU quota. */
+    SLOW_CPU(12),
+    /** The node runs for 70 ms of every 700. */
+    REPEATED_PAUSES(12),
     SLOW_NETWORK(10),
-    /** Each node in turn gets SIGTERM and starts again. */
-    ROLLING_RESTART(220),
+    /** Each node in turn gets SIGTERM and starts again. The duration is per node. */
+    ROLLING_RESTART(24),
     /** The nodes of a zone are cut off one after another. */
     ZONE_CUT(20),
-    /** A zone is paused until its replicas have been rebuilt elsewhere, and then returns. */
+    /** A zone is paused until its replicas have been rebuilt elsewhere, if enough nodes remain, and then returns. */
     ZONE_LOSS(120),
     /** All nodes restart before the measurement, which has no warm-up. */
     COLD_START(20),

@@ -32,6 +32,11 @@ final class ScenarioPlayer {
     private static final Duration FSYNC_DELAY = Duration.ofMillis(200);
 
     private static final Duration NETWORK_DELAY = Duration.ofMillis(100);
+    private static final Duration DEGRADED_TIME = Duration.ofSeconds(9);
+    /** Longer than the silence after which the controller takes a node for dead. */
+    private static final Duration UNREPAIRED_LOSS_TIME = Duration.ofSeconds(35);
+
+    private static final int FULL_DISK_FREE_MEBIBYTES = 8;
     private static final int SPLIT_COUNT = 8;
     private static final int MOVE_COUNT = 8;
     private static final int IMPORT_THREAD_COUNT = 2;
@@ -46,9 +51,16 @@ final class ScenarioPlayer {
     private final CompetingWork competitor;
     private final List<Double> overloadRates;
     private final List<BenchmarkResult.Event> events = new ArrayList<>();
+    private final int restartedNodeCount;
     private int overloadCount;
 
-    ScenarioPlayer(TestCluster cluster, Dataset dataset, CompetingWork competitor, List<Double> overloadRates) {
+    ScenarioPlayer(
+            TestCluster cluster,
+            Dataset dataset,
+            CompetingWork competitor,
+            List<Double> overloadRates,
+            int restartedNodeCount) {
+        this.restartedNodeCount = restartedNodeCount;
         this.competitor = competitor;
         this.overloadRates = overloadRates;
         this.cluster = cluster;
@@ -58,6 +70,13 @@ final class ScenarioPlayer {
 
     List<BenchmarkResult.Event> getEvents() {
         return events;
+    }
+
+    int getDurationSeconds(Scenario scenario) {
+        if (scenario == Scenario.ZONE_LOSS && !canRepairZone()) {
+            return (int) UNREPAIRED_LOSS_TIME.plus(FAULT_TIME.multipliedBy(4)).toSeconds();
+        }
+        return scenario.getDurationSeconds() * (scenario == Scenario.ROLLING_RESTART ? restartedNodeCount : 1);
     }
 
     /** Runs before the load of {@code scenario} starts. */
@@ -122,6 +141,16 @@ final class ScenarioPlayer {
                         FAULT_TIME,
                         () -> cluster.setFsyncDelay(faultyNode, FSYNC_DELAY),
                         () -> cluster.setFsyncDelay(faultyNode, Duration.ZERO));
+            case FULL_DISK ->
+                holdFault(
+                        name,
+                        DEGRADED_TIME,
+                        () -> cluster.setFreeSpace(faultyNode, FULL_DISK_FREE_MEBIBYTES),
+                        () -> cluster.setFreeSpace(faultyNode, 0));
+            case SLOW_CPU, REPEATED_PAUSES -> {
+                Duration period = Duration.ofMillis(scenario == Scenario.SLOW_CPU ? 100 : 700);
+                recordEvent(name, () -> cluster.throttleNode(faultyNode, period, DEGRADED_TIME));
+            }
             case SPLITS -> recordEvent(name, this::splitRanges);
             case MOVES -> recordEvent(name, this::moveRanges);
             case IMPORT -> recordEvent(name, this::importCopy);
@@ -140,7 +169,7 @@ final class ScenarioPlayer {
     }
 
     private void restartNodesInTurn() {
-        for (String nodeId : cluster.getNodeIds()) {
+        for (String nodeId : cluster.getNodeIds().subList(0, restartedNodeCount)) {
             cluster.getLauncher().stopNode(nodeId);
             cluster.startNode(nodeId);
             cluster.awaitReplication();
@@ -162,11 +191,19 @@ final class ScenarioPlayer {
         Waits.sleep(FAULT_TIME);
     }
 
+    private boolean canRepairZone() {
+        return cluster.getNodeIds().size() - listFirstZone().size() >= ZONE_COUNT;
+    }
+
     private void loseZone() throws IOException {
         List<String> zone = listFirstZone();
-        recordEvent("until repaired", () -> {
+        recordEvent(canRepairZone() ? "until repaired" : "lost", () -> {
             for (String nodeId : zone) {
                 cluster.pauseNode(nodeId);
+            }
+            if (!canRepairZone()) {
+                Waits.sleep(UNREPAIRED_LOSS_TIME);
+                return;
             }
             Waits.waitUntil(
                     "no range has a replica on " + zone,

@@ -13,8 +13,8 @@ import java.util.stream.IntStream;
 final class ScenarioSummary {
     private static final int WINDOW_SECONDS = 10;
 
-    private final StringBuilder text =
-            new StringBuilder("scenario: failed requests, worst 10 s p99 | event: seconds, p99, x steady, max\n");
+    private final StringBuilder text = new StringBuilder(
+            "scenario: failed requests, worst 10 s p99 of counts/updates | event: seconds, p99, x steady, max\n");
     private double steadyP99 = Double.NaN;
 
     void addScenario(
@@ -31,17 +31,18 @@ final class ScenarioSummary {
         if (scenario == Scenario.STEADY) {
             steadyP99 = whole.p99();
         }
-        double worstP99 = IntStream.rangeClosed(0, Math.max(0, (int) seconds - WINDOW_SECONDS))
-                .mapToDouble(
-                        start -> counts.summarize(start, start + WINDOW_SECONDS).p99())
-                .max()
-                .orElseThrow();
         int failureCount = otherFailureCount
                 + whole.failureCount()
                 + exports.failureCount()
                 + bursts.failureCount()
                 + measurement.summarize(RequestKind.UPDATE).failureCount();
-        text.append(String.format(Locale.ROOT, "%s: %d, %.0f", scenario.getLabel(), failureCount, worstP99));
+        text.append(String.format(
+                Locale.ROOT,
+                "%s: %d, %.0f/%.0f",
+                scenario.getLabel(),
+                failureCount,
+                findWorstP99(counts, seconds),
+                findWorstP99(measurement.getSamples(RequestKind.UPDATE), seconds)));
         if (events.isEmpty()) {
             appendPeriod("all", seconds, whole);
         }
@@ -61,6 +62,9 @@ final class ScenarioSummary {
             text.append(String.format(
                     Locale.ROOT, " | %d exports, median %.1f s", exports.requestCount(), exports.p50() / 1e3));
         }
+        if (!measurement.errorCounts().isEmpty()) {
+            text.append(" | ").append(measurement.errorCounts());
+        }
         text.append('\n');
     }
 
@@ -68,8 +72,16 @@ final class ScenarioSummary {
         return text.toString();
     }
 
+    private static double findWorstP99(Samples samples, double seconds) {
+        return IntStream.rangeClosed(0, Math.max(0, (int) seconds - WINDOW_SECONDS))
+                .mapToDouble(start ->
+                        samples.summarize(start, start + WINDOW_SECONDS).p99())
+                .max()
+                .orElseThrow();
+    }
+
     private void appendPeriod(String name, double seconds, LatencySummary counts) {
-        text.append(String.format(Locale.ROOT, " | %s: %.2f s", name, seconds));
+        text.append(String.format(Locale.ROOT, " | %s: %.1f s", name, seconds));
         if (counts.requestCount() > 0) {
             text.append(String.format(
                     Locale.ROOT, ", %.0f, %.1fx, %.0f", counts.p99(), counts.p99() / steadyP99, counts.max()));
