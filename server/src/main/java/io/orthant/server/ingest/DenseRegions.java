@@ -50,6 +50,7 @@ public final class DenseRegions {
     /** The buckets that placement already knows of; more data there changes no bounds. */
     private final Set<Long> announcedKeys = new HashSet<>();
 
+    private final DistinctTagCounter tagCounter = new DistinctTagCounter();
     private int bucketBits = MIN_BUCKET_BITS;
     private long unannouncedBytes;
 
@@ -64,6 +65,7 @@ public final class DenseRegions {
             if (update.getKind() == UpdateBatch.Kind.REMOVE) {
                 continue;
             }
+            tagCounter.addName(batch.getBytes(), update.getTagOffset(), update.getTagLength());
             for (IdSet.Cursor ids = update.getIds(); ids.next(); ) {
                 long baseId = ids.getBaseId();
                 if (baseId >>> bucketBits != key) {
@@ -127,7 +129,10 @@ public final class DenseRegions {
         unannouncedBytes = 0;
         for (Region region : regions) {
             if (region.byteCount >= MIN_REGION_BYTES) {
-                admin.prepareImport(new IdInterval(region.firstId, region.lastId), region.byteCount)
+                admin.prepareImport(
+                                new IdInterval(region.firstId, region.lastId),
+                                region.byteCount,
+                                tagCounter.estimateCount())
                         .join();
             }
         }

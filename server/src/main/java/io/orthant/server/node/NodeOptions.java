@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param seedAddresses the node addresses of some members, through which a new node joins
  * @param zone the failure domain; empty if there is none
  * @param backupDirectory the only directory that backups are written to and restored from; null disables both
- * @param rangeBytes the size above which a range splits
+ * @param rangeBytes the size above which a range splits; 0 selects one by the number of tags
  * @param isPlacementAutomatic false turns off automatic splits and balancing
  */
 public record NodeOptions(

@@ -2,10 +2,12 @@ package io.orthant.server.placement;
 
 import static io.orthant.server.placement.PlacementCluster.CHUNK;
 import static io.orthant.server.placement.PlacementCluster.TIMEOUT;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.orthant.bitmap.IdInterval;
+import io.orthant.bitmap.names.TagDictionary;
 import io.orthant.server.placement.cluster.ClusterAdmin;
 import io.orthant.server.placement.cluster.NodeInfo;
 import io.orthant.server.placement.cluster.NodeState;
@@ -21,6 +23,7 @@ import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntConsumer;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -290,7 +293,7 @@ class ControllerTest {
         List<CompletableFuture<Void>> preparations = new ArrayList<>();
         for (int i = 0; i < 48; i++) {
             IdInterval interval = new IdInterval(i * CHUNK * 16, (i + 1) * CHUNK * 16 - 1);
-            preparations.add(cluster.getAdmin("n" + i % 12).prepareImport(interval, 90_000_000));
+            preparations.add(cluster.getAdmin("n" + i % 12).prepareImport(interval, 90_000_000, 1));
         }
         long startNanos = cluster.simulation.getNanoTime();
 
@@ -309,11 +312,42 @@ class ControllerTest {
         assertOneLeaderPerGroup(cluster.listRanges(), 12);
     }
 
+    @ParameterizedTest
+    @CsvSource({"60000, 17", "1000000, 5"})
+    void anImportOfManyTagsGetsLargerRanges(int tagCount, int expectedRangeCount) {
+        PlacementCluster cluster = PlacementCluster.found(7, 3, 0);
+
+        cluster.await(
+                cluster.getAdmin().prepareImport(new IdInterval(0, 16 * CHUNK * 16 - 1), 16 * 90_000_000L, tagCount));
+
+        assertThat(cluster.listRanges()).hasSize(expectedRangeCount);
+    }
+
+    @Test
+    void aLaterImportOfFewTagsGetsTheRangesOfTheStoredTags() {
+        PlacementCluster cluster = PlacementCluster.found(7, 3, 0);
+        for (String nodeId : cluster.getRunningNodeIds()) {
+            TagDictionary.Pin pin = cluster.getNode(nodeId)
+                    .process()
+                    .getEnvironment()
+                    .nativeHeap()
+                    .getTagDictionary()
+                    .pinIds();
+            IntStream.range(0, 300_000).forEach(index -> pin.provideId(("t" + index).getBytes(UTF_8)));
+        }
+        cluster.runFor(3);
+
+        cluster.await(cluster.getAdmin().prepareImport(new IdInterval(0, 16 * CHUNK * 16 - 1), 16 * 90_000_000L, 1));
+
+        assertThat(cluster.listRanges()).hasSize(9);
+    }
+
     @Test
     void restartOfAllNodesMovesNoRange() {
         for (int seed = 0; seed < 4; seed++) {
             PlacementCluster cluster = PlacementCluster.found(seed, 12, 3);
-            cluster.await(cluster.getAdmin().prepareImport(new IdInterval(0, 48 * CHUNK * 16 - 1), 48 * 90_000_000L));
+            cluster.await(
+                    cluster.getAdmin().prepareImport(new IdInterval(0, 48 * CHUNK * 16 - 1), 48 * 90_000_000L, 1));
             cluster.runFor(15);
             List<List<String>> expected = cluster.listRanges().stream()
                     .map(RangeInfo::getVoterNodeIds)
@@ -342,7 +376,7 @@ class ControllerTest {
         cluster.runFor(downSeconds);
         long startNanos = cluster.simulation.getNanoTime();
 
-        cluster.await(cluster.getAdmin().prepareImport(new IdInterval(0, CHUNK * 16 - 1), 90_000_000));
+        cluster.await(cluster.getAdmin().prepareImport(new IdInterval(0, CHUNK * 16 - 1), 90_000_000, 1));
 
         assertThat(Duration.ofNanos(cluster.simulation.getNanoTime() - startNanos))
                 .isLessThan(Duration.ofSeconds(8));

@@ -64,7 +64,7 @@ class FirstLoadTest {
         for (int index = 0; index < IMPORT_COUNT; index++) {
             IdInterval interval = new IdInterval(index * IMPORT_WIDTH, (index + 1) * IMPORT_WIDTH - 1);
             preparations.add(cluster.getAdmin(nodeIds.get(index % nodeIds.size()))
-                    .prepareImport(interval, nodeIds.size() < 64 ? 90_000_000 : 45_000_000));
+                    .prepareImport(interval, nodeIds.size() < 64 ? 90_000_000 : 45_000_000, 1));
         }
         return preparations;
     }

@@ -71,7 +71,8 @@ class PendingSplitTest {
     void importStopsWaitingForASplitThatALimitRefuses() {
         PlacementCluster cluster = createClusterAtTheProducerLimit(Duration.ofMinutes(10));
 
-        CompletableFuture<?> preparation = cluster.getAdmin().prepareImport(new IdInterval(0, (1 << 24) - 1), 1L << 30);
+        CompletableFuture<?> preparation =
+                cluster.getAdmin().prepareImport(new IdInterval(0, (1 << 24) - 1), 1L << 30, 1);
         cluster.runFor(10);
 
         assertThat(preparation).isCompleted();

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.orthant.bitmap.IdInterval;
 import io.orthant.bitmap.ids.IdSet;
 import io.orthant.bitmap.ids.UpdateBatch;
-import io.orthant.server.placement.cluster.PlacementOptions;
+import io.orthant.server.placement.policy.SplitPolicy;
 import io.orthant.server.replica.group.Replica;
 import io.orthant.server.replica.range.Operation;
 import io.orthant.server.replica.range.Outcome;
@@ -36,7 +36,7 @@ class RowLimitTest extends ReplicaHostFixture {
                 .isEqualTo(Outcome.BUSY);
         assertThat(addUser(0, 5 * CHUNK_SIZE)).isEqualTo(Outcome.DONE);
         assertThat(hosts.get("n1").findReplica(0).getStatus().storedBytes())
-                .isGreaterThan(PlacementOptions.MANY_TAGS_RANGE_BYTES);
+                .isGreaterThan(SplitPolicy.MAX_DEFAULT_RANGE_BYTES);
     }
 
     @Test

@@ -17,7 +17,6 @@ import io.orthant.cli.cluster.LocalClusterOptions;
 import io.orthant.cli.cluster.Ports;
 import io.orthant.cli.command.admin.ClusterCommand;
 import io.orthant.client.OrthantClient;
-import io.orthant.server.placement.cluster.PlacementOptions;
 import io.orthant.testkit.cluster.TestCluster;
 import io.orthant.testkit.cluster.Waits;
 import java.io.IOException;
@@ -34,7 +33,6 @@ import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
@@ -208,17 +206,13 @@ final class FaultBenchmarkCommand implements Callable<Integer> {
         List<String> jvmOptions =
                 new ArrayList<>(hasSpareCores ? List.of("-XX:ActiveProcessorCount=" + ANALYST_CORE_COUNT) : List.of());
         jvmOptions.addAll(ClusterCommand.getJvmOptions());
-        List<String> sharedArguments =
-                isAnalyst ? List.of("--range-bytes=" + PlacementOptions.MANY_TAGS_RANGE_BYTES) : List.of();
         return new LocalClusterOptions(
                 nodes,
                 basePort == null ? Ports.findFreeBlock(2 * nodes) : basePort,
                 heap,
                 isSecure,
                 false,
-                index -> Stream.concat(
-                                sharedArguments.stream(), Stream.of("--zone", "z" + index % ScenarioPlayer.ZONE_COUNT))
-                        .toList(),
+                index -> List.of("--zone", "z" + index % ScenarioPlayer.ZONE_COUNT),
                 jvmOptions);
     }
 

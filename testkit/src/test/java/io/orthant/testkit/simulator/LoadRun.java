@@ -57,7 +57,7 @@ final class LoadRun {
                 .getLast()
                 .findCore()
                 .getAdmin()
-                .prepareImport(new IdInterval(0, rangeCount * RANGE_SIZE - 1), rangeCount * RANGE_BYTES));
+                .prepareImport(new IdInterval(0, rangeCount * RANGE_SIZE - 1), rangeCount * RANGE_BYTES, 1));
         cluster.waitUntilRecovered();
         UpdateBatch batch = createBatch("a", LongStream.range(0, rangeCount).map(index -> index * RANGE_SIZE));
         simulation.awaitResult(

@@ -65,7 +65,7 @@ final class ScaleRun {
     private void createRanges() {
         ClusterAdmin admin = cluster.getNodes().getLast().findCore().getAdmin();
         // 100 MB is the size of one range of the reference workload.
-        simulation.awaitResult(admin.prepareImport(new IdInterval(0, USER_COUNT - 1), RANGE_COUNT * 100_000_000L));
+        simulation.awaitResult(admin.prepareImport(new IdInterval(0, USER_COUNT - 1), RANGE_COUNT * 100_000_000L, 1));
         cluster.waitUntilRecovered();
         statistics.addToCounter("ranges", cluster.collectDescriptors().size() - 1);
         statistics.addToCounter(

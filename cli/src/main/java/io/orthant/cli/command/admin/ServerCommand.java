@@ -99,7 +99,7 @@ public final class ServerCommand implements Callable<Integer> {
     @Option(
             names = "--range-bytes",
             paramLabel = "N",
-            description = "The size above which a range splits. Default: ${DEFAULT-VALUE}.")
+            description = "The size above which a range splits. Default: 160 to 640 MiB, by the number of tags.")
     private long rangeBytes = PlacementOptions.DEFAULT_RANGE_BYTES;
 
     @Option(names = "--manual-placement", description = "Turn off automatic splits and balancing. Repair still runs.")

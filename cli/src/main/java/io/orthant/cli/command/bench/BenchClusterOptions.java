@@ -6,7 +6,6 @@ import io.orthant.cli.cluster.LocalCluster;
 import io.orthant.cli.cluster.LocalClusterOptions;
 import io.orthant.cli.cluster.Ports;
 import io.orthant.cli.command.admin.ClusterCommand;
-import io.orthant.server.placement.cluster.PlacementOptions;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
@@ -98,7 +97,7 @@ final class BenchClusterOptions {
                         heap == null && isAnalyst ? ANALYST_HEAP : heap,
                         isSecure || isAnalyst,
                         true,
-                        _ -> isAnalyst ? List.of("--range-bytes=" + PlacementOptions.MANY_TAGS_RANGE_BYTES) : List.of(),
+                        _ -> List.of(),
                         jvmOptions)
                 .withIdType(dataset.idKind().getIdType());
     }

@@ -219,11 +219,12 @@ public final class AdminClient implements ClusterAdmin {
     }
 
     @Override
-    public CompletableFuture<Void> prepareImport(IdInterval interval, long byteCount) {
+    public CompletableFuture<Void> prepareImport(IdInterval interval, long byteCount, int tagCount) {
         long startNanos = environment.loop().getNanoTime();
         return runAsMember(() -> byteCount >= ImportGrid.MIN_IMPORT_BYTES
                                 && sync.hasControllerAnsweredWithin(IMPORT_SILENT_PERIOD_COUNT)
-                        ? sendCommand(new AdminCommand.PrepareImport(interval, byteCount), PREPARE_IMPORT_TIMEOUT)
+                        ? sendCommand(
+                                new AdminCommand.PrepareImport(interval, byteCount, tagCount), PREPARE_IMPORT_TIMEOUT)
                         : CompletableFuture.<Void>completedFuture(null))
                 .exceptionally(failure -> null)
                 .thenRun(() -> environment

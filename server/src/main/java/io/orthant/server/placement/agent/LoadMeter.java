@@ -98,12 +98,13 @@ public final class LoadMeter {
         lastSampleNanos = nowNanos;
     }
 
-    RangeReport createReport(ReplicaStatus status) {
+    RangeReport createReport(ReplicaStatus status, int nodeTagCount) {
         List<String> inSyncVoters = status.descriptor().configuration().getVoters().stream()
                 .map(Member::nodeId)
                 .filter(status.inSyncNodeIds()::contains)
                 .toList();
-        RangeLoad load = new RangeLoad(status.storedBytes(), writeRate.getPerSecond(), evaluationRate.getPerSecond());
+        RangeLoad load = new RangeLoad(
+                status.storedBytes(), writeRate.getPerSecond(), evaluationRate.getPerSecond(), nodeTagCount);
         RangeInfo range = new RangeInfo(status.descriptor(), status.leaderNodeId(), status.term(), inSyncVoters, load);
         return new RangeReport(
                 range,

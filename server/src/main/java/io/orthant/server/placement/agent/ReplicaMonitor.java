@@ -86,10 +86,11 @@ public final class ReplicaMonitor {
     public List<RangeReport> reportLedRanges() {
         List<RangeReport> reports = new ArrayList<>();
         if (replicas.isStarted()) {
+            int tagCount = environment.nativeHeap().getTagDictionary().getNameCount();
             for (LocalReplica replica : replicas.getReplicas()) {
                 if (replica.isLeader()) {
                     ReplicaStatus status = replica.getStatus();
-                    reports.add(getMeter(status).createReport(status));
+                    reports.add(getMeter(status).createReport(status, tagCount));
                 }
             }
         }

@@ -22,5 +22,5 @@ public sealed interface AdminCommand {
             @Nullable String expectedValue,
             @Nullable String value) implements AdminCommand {}
 
-    record PrepareImport(IdInterval interval, long byteCount) implements AdminCommand {}
+    record PrepareImport(IdInterval interval, long byteCount, int tagCount) implements AdminCommand {}
 }

@@ -102,9 +102,9 @@ public interface ClusterAdmin {
     boolean isMetadataCurrent();
 
     /**
-     * Announces that about {@code byteCount} bytes of bulk data follow for {@code interval}, so that ranges are cut and
+     * Announces that about {@code byteCount} bytes of about {@code tagCount} tags follow for {@code interval}, so that ranges are cut and
      * placed while they are empty. Completes at once if no range needs cutting. Never fails: if placement stalls,
      * it completes, and the ranges split later by size.
      */
-    CompletableFuture<Void> prepareImport(IdInterval interval, long byteCount);
+    CompletableFuture<Void> prepareImport(IdInterval interval, long byteCount, int tagCount);
 }

@@ -19,7 +19,6 @@ import io.orthant.server.placement.controller.CommandQueue.PendingCommand;
 import io.orthant.server.placement.directory.Directory;
 import io.orthant.server.placement.membership.Membership;
 import io.orthant.server.placement.policy.ImportGrid;
-import io.orthant.server.placement.policy.SplitPolicy;
 import io.orthant.server.replica.range.LocalReplica;
 import io.orthant.server.replica.range.RangeDescriptor;
 import io.orthant.server.runtime.Environment;
@@ -60,7 +59,6 @@ public final class Controller {
     private final Membership membership;
     private final long term;
     private final boolean isAutomatic;
-    private final SplitPolicy splitPolicy;
     private final ControllerRelay relay;
     private final NodeTracker nodes;
     private final RangeTracker ranges;
@@ -91,7 +89,6 @@ public final class Controller {
         this.membership = membership;
         this.term = term;
         isAutomatic = options.isAutomatic();
-        splitPolicy = new SplitPolicy(options.rangeBytes());
         nodes = new NodeTracker(environment, transport, directory, term);
         relay = new ControllerRelay(environment.nodeId(), environment.loop(), transport);
         ranges = new RangeTracker(environment, relay, directory, nodes);
@@ -100,7 +97,7 @@ public final class Controller {
         commands = new CommandQueue(environment, relay, directory, fence);
         nodeCommands = new NodeCommands(directory, nodes, ranges, writer, fence);
         rangeCommands = new RangeCommands(environment, relay, directory, nodes, ranges, fence);
-        planner = new Planner(environment, relay, directory, ranges, rangeCommands, splitPolicy);
+        planner = new Planner(environment, relay, directory, ranges, rangeCommands, options.rangeBytes());
         confirmation = new LeadershipConfirmation(environment.loop(), systemReplica);
         startNanos = environment.loop().getNanoTime();
         lastPeriodNanos = startNanos;
@@ -290,8 +287,8 @@ public final class Controller {
                                         .getInterval())
                         : null;
             case AdminCommand.PrepareImport command -> {
-                long cellBytes =
-                        splitPolicy.getImportRangeBytes(directory.getNodes().size());
+                long cellBytes = planner.createSplitPolicy(command.tagCount())
+                        .getImportRangeBytes(directory.getNodes().size());
                 ImportGrid grid =
                         isAutomatic ? ImportGrid.create(command.interval(), command.byteCount(), cellBytes) : null;
                 yield grid == null || rangeCommands.prepareImport(pending, grid)

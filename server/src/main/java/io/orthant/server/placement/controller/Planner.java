@@ -40,7 +40,7 @@ final class Planner {
     private final Directory directory;
     private final RangeTracker ranges;
     private final RangeCommands commands;
-    private final SplitPolicy splitPolicy;
+    private final long configuredRangeBytes;
     private final Deque<Long> recentTotalBytes = new ArrayDeque<>();
     private long roundCount;
     private long lastNewRangeRound;
@@ -57,13 +57,13 @@ final class Planner {
             Directory directory,
             RangeTracker ranges,
             RangeCommands commands,
-            SplitPolicy splitPolicy) {
+            long configuredRangeBytes) {
         this.environment = environment;
         this.relay = relay;
         this.directory = directory;
         this.ranges = ranges;
         this.commands = commands;
-        this.splitPolicy = splitPolicy;
+        this.configuredRangeBytes = configuredRangeBytes;
     }
 
     /** Plans repairs and first placements, and with {@code optimizes} also splits or balancing. */
@@ -85,6 +85,7 @@ final class Planner {
             boolean isSplitting = roundCount - lastNewRangeRound < QUIET_ROUNDS_AFTER_NEW_RANGE
                     && roundCount - lastBalancingRound < MAX_ROUNDS_WITHOUT_BALANCING;
             if (roundCount++ % ROUNDS_PER_SPLIT_ROUND == 0) {
+                SplitPolicy splitPolicy = createSplitPolicy(0);
                 List<SplitPolicy.Split> splits = splitPolicy.planSplits(model, sampleGrowth(reported) || isIncomplete);
                 splitPolicy
                         .paceSplits(model, splits, roundCount / ROUNDS_PER_SPLIT_ROUND)
@@ -98,6 +99,14 @@ final class Planner {
             }
         }
         model.getAssignments().forEach(ranges::startAssignment);
+    }
+
+    /**
+     * Returns the policy for the tags that the leaders report, or {@code importedTagCount} if that is more. Each range's size comes with
+     * the count of its own node, so a new controller cannot split a range for lack of other reports.
+     */
+    SplitPolicy createSplitPolicy(int importedTagCount) {
+        return SplitPolicy.create(configuredRangeBytes, Math.max(importedTagCount, ranges.findMaxTagCount()));
     }
 
     /** A new controller forms groups before the ranges have reported. If it kept those, it would move the ranges onto them. */

@@ -84,6 +84,13 @@ final class RangeTracker {
                 .toList();
     }
 
+    int findMaxTagCount() {
+        return rangesById.values().stream()
+                .mapToInt(range -> range.info.load().nodeTagCount())
+                .max()
+                .orElse(0);
+    }
+
     /** Returns the number of ranges that a node leads and that have yet to finish their first placement. */
     long countUnplacedRanges(String leaderNodeId) {
         return rangesById.values().stream()

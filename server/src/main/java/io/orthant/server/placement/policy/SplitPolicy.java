@@ -15,6 +15,15 @@ import org.jspecify.annotations.Nullable;
  * load only while it is too large a share for one node, and only up to a number of ranges per node.
  */
 public final class SplitPolicy {
+    /** The default limit with few tags. It holds 2^20 users of the reference workload with room to grow, and moves in about a second. */
+    public static final long MIN_DEFAULT_RANGE_BYTES = 160L << 20;
+
+    /** Holds 2^21 users of the analyst workload. A larger range would take too long to move. */
+    public static final long MAX_DEFAULT_RANGE_BYTES = 640L << 20;
+
+    /** Each range pays about 30 bytes, and a lookup per count, for each of its tags. See journal/range-size.md. */
+    private static final long DEFAULT_BYTES_PER_TAG = 1_280;
+
     /** Scanning half of a range of this size costs a count about as much as one more range (journal/range-layout.md). */
     private static final long MIN_SPLIT_BYTES = 24 << 20;
 
@@ -48,6 +57,15 @@ public final class SplitPolicy {
     /** A range above {@code rangeBytes} always splits. */
     public SplitPolicy(long rangeBytes) {
         this.rangeBytes = rangeBytes;
+    }
+
+    /** Returns the policy for a cluster with {@code tagCount} tags. A positive {@code configuredRangeBytes} replaces the default limit. */
+    public static SplitPolicy create(long configuredRangeBytes, int tagCount) {
+        return new SplitPolicy(
+                configuredRangeBytes > 0
+                        ? configuredRangeBytes
+                        : Math.clamp(
+                                DEFAULT_BYTES_PER_TAG * tagCount, MIN_DEFAULT_RANGE_BYTES, MAX_DEFAULT_RANGE_BYTES));
     }
 
     /** Groups balance only to within one range, so each needs several; large clusters make do with fewer. */

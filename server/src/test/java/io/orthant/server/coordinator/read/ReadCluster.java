@@ -142,7 +142,7 @@ final class ReadCluster {
     void loadOneUserPerRange(String tag, int rangeCount, long rangeSize, long bytesPerRange) {
         simulation.awaitResult(nodes.getFirst()
                 .admin()
-                .prepareImport(new IdInterval(0, rangeCount * rangeSize - 1), rangeCount * bytesPerRange));
+                .prepareImport(new IdInterval(0, rangeCount * rangeSize - 1), rangeCount * bytesPerRange, 1));
         addUsers(
                 tag,
                 LongStream.range(0, rangeCount).map(index -> index * rangeSize).toArray());
