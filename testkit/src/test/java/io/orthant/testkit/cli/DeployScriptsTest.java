@@ -2,6 +2,7 @@ package io.orthant.testkit.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.orthant.cli.cluster.Ports;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -161,6 +162,55 @@ class DeployScriptsTest {
                 """.formatted(findFreePort()));
 
         assertThat(output.lines()).containsExactly("stopped");
+    }
+
+    @Test
+    void nodesOfOneHostGetTheirOwnIdsPortsAndDirectories() throws IOException {
+        int port = Ports.findFreeBlock(4);
+        String output = runScript("""
+                mkdir bin deploy && cp "$CHECKOUT/deploy/node" deploy/
+                printf '#!/bin/bash\\necho "$*" >>calls\\n' >bin/orthant && chmod +x bin/orthant
+                deploy/node start --run-dir run --data-dir data --host 127.0.0.1 --seeds h1,h2 --port %d --count 2 --heap 1g \\
+                  --node-id n 2>/dev/null || true
+                sort calls; ls run/*/node.pid
+                """.formatted(port));
+
+        String template =
+                "server --node-id n-%1$d --data-dir data/%1$d --http 127.0.0.1:%2$d --listen 127.0.0.1:%3$d --seeds h1:%4$d,h2:%4$d";
+        assertThat(output.lines())
+                .containsExactly(
+                        template.formatted(0, port, port + 1, port + 1),
+                        template.formatted(1, port + 2, port + 3, port + 1),
+                        "run/0/node.pid",
+                        "run/1/node.pid");
+    }
+
+    @Test
+    void clusterFoundsAndRestartsEveryNodeOfEachHost() throws IOException {
+        String calls = runScript("""
+                mkdir bin deploy && cp "$CHECKOUT/deploy/cluster" deploy/
+                printf '#!/bin/bash\\necho "$*" >>%q/calls\\n' "$PWD" | tee bin/orthant >node
+                printf '#!/bin/bash\\ncd "$1" && bash -c "$2"\\n' >ssh
+                chmod +x bin/orthant node ssh
+                for host in h1 h2; do
+                  mkdir -p $host/orthant/current/deploy && cp node $host/orthant/current/deploy/
+                  echo "node $host" >>hosts.txt
+                done
+                export ORTHANT_SSH=./ssh ORTHANT_INSECURE=1 ORTHANT_NODES_PER_HOST=2
+                deploy/cluster hosts.txt start && deploy/cluster hosts.txt restart
+                cat calls
+                """);
+
+        assertThat(calls)
+                .containsSubsequence(
+                        "init --nodes 4 ",
+                        "count ALL --url http://h1:7700,http://h1:7702,http://h2:7700,http://h2:7702\n",
+                        "safe-to-stop h1-0 ",
+                        "safe-to-stop h1-1 ",
+                        "stop --run-dir orthant --count 2 --index 1\n",
+                        "--count 2 --index 1 --",
+                        "count ALL --url http://h1:7702\n",
+                        "safe-to-stop h2-0 ");
     }
 
     private static int findFreePort() throws IOException {
