@@ -34,6 +34,9 @@ import io.orthant.server.http.exchange.HeaderMemory;
 import io.orthant.server.http.exchange.RequestBodyBudget;
 import io.orthant.server.http.exchange.RequestRecorder;
 import io.orthant.server.runtime.Environment;
+import io.orthant.server.runtime.MemoryPool;
+import io.orthant.server.runtime.MemoryPools;
+import io.orthant.server.runtime.MemoryUse;
 import io.orthant.server.runtime.Sockets;
 import io.orthant.server.runtime.Workers;
 import io.orthant.server.security.AuditLog;
@@ -44,28 +47,19 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Listens for clients. It has its own threads, so that no client can delay the node's event loop. */
 public final class HttpServer implements AutoCloseable {
-    private static final int MAX_CONNECTION_COUNT = 8192;
-
-    /** No reservation covers a connection's request line, line buffer, first headers and small body: up to 48 KiB. */
-    private static final int HEAP_BYTES_PER_CONNECTION = 128 << 10;
-
-    /** Unusually many headers have their own budget, since a sender without a token can use it up. */
-    private static final int HEADER_HEAP_DIVISOR = 32;
+    /** An estimate for a connection's buffers, request line, first headers and small body. They can take up to three times as much. */
+    private static final int BYTES_PER_CONNECTION = 16 << 10;
 
     /** A console link carries its expression in the fragment, so no legitimate line comes near this. */
     private static final int MAX_HEADER_BYTES = 16 << 10;
 
     /** As large as one socket read, so that a bulk body is not cut into more objects than necessary. */
     private static final int MAX_CHUNK_BYTES = 64 << 10;
-
-    /** Request bodies and pages of IDs share an eighth of the heap; parsing one needs about as much again. */
-    private static final int HEAP_DIVISOR = 8;
 
     /** The threads only move bytes and parse small bodies, so a few serve any number of evaluating cores. */
     private static final int MAX_THREAD_COUNT = 4;
@@ -89,7 +83,7 @@ public final class HttpServer implements AutoCloseable {
             NodeServices services)
             throws IOException {
         security.checkBindAddress(options.bindAddress().getAddress());
-        RequestBodyBudget budget = new RequestBodyBudget(environment.heapBytes() / HEAP_DIVISOR);
+        RequestBodyBudget budget = new RequestBodyBudget(environment.getPool(MemoryUse.HTTP_BODIES));
         Gauge.builder("orthant.http.reserved", budget, RequestBodyBudget::getReservedBytes)
                 .description("Memory that requests in progress hold")
                 .baseUnit("bytes")
@@ -112,7 +106,7 @@ public final class HttpServer implements AutoCloseable {
                 budget,
                 clientId -> environment.workers().getScheduler().createAccount(Workers.Priority.WRITE, clientId),
                 services.voterReporter()::explainError);
-        return listen(options.bindAddress(), security.getHttpContext(), dispatcher, metrics);
+        return listen(options.bindAddress(), security.getHttpContext(), dispatcher, environment.memory(), metrics);
     }
 
     /** Returns everything that a node serves. */
@@ -142,7 +136,11 @@ public final class HttpServer implements AutoCloseable {
     }
 
     static HttpServer listen(
-            InetSocketAddress address, @Nullable SslContext tls, EndpointRouter dispatcher, MeterRegistry metrics)
+            InetSocketAddress address,
+            @Nullable SslContext tls,
+            EndpointRouter dispatcher,
+            MemoryPools memory,
+            MeterRegistry metrics)
             throws IOException {
         EventLoopGroup threads = new MultiThreadIoEventLoopGroup(
                 Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, MAX_THREAD_COUNT),
@@ -152,7 +150,7 @@ public final class HttpServer implements AutoCloseable {
                 .group(threads)
                 .channel(Sockets.SERVER_CHANNEL)
                 .option(ChannelOption.SO_REUSEADDR, true)
-                .childHandler(new ConnectionInitializer(tls, dispatcher, metrics))
+                .childHandler(new ConnectionInitializer(tls, dispatcher, memory, metrics))
                 .bind(address)
                 .awaitUninterruptibly();
         if (!binding.isSuccess()) {
@@ -200,25 +198,29 @@ public final class HttpServer implements AutoCloseable {
         private final @Nullable SslContext tls;
         private final EndpointRouter dispatcher;
         private final TrafficMeter trafficMeter;
-        private final AtomicInteger connectionCount = new AtomicInteger();
-        private final long heapBytes = Runtime.getRuntime().maxMemory();
-        private final long maxConnectionCount = Math.min(MAX_CONNECTION_COUNT, heapBytes / HEAP_BYTES_PER_CONNECTION);
-        private final RequestBodyBudget headerBudget = new RequestBodyBudget(heapBytes / HEADER_HEAP_DIVISOR);
+        private final MemoryPool connectionMemory;
+        private final RequestBodyBudget headerBudget;
 
-        ConnectionInitializer(@Nullable SslContext tls, EndpointRouter dispatcher, MeterRegistry metrics) {
+        ConnectionInitializer(
+                @Nullable SslContext tls, EndpointRouter dispatcher, MemoryPools memory, MeterRegistry metrics) {
+            connectionMemory = memory.getPool(MemoryUse.HTTP_CONNECTIONS);
+            headerBudget = new RequestBodyBudget(memory.getPool(MemoryUse.HTTP_HEADERS));
             this.tls = tls;
             this.dispatcher = dispatcher;
             this.trafficMeter = new TrafficMeter(metrics);
-            metrics.gauge("orthant.http.connections", connectionCount);
+            metrics.gauge(
+                    "orthant.http.connections",
+                    connectionMemory,
+                    pool -> (double) pool.getUsedBytes() / BYTES_PER_CONNECTION);
         }
 
         @Override
         protected void initChannel(Channel channel) {
-            channel.closeFuture().addListener(_ -> connectionCount.decrementAndGet());
-            if (connectionCount.incrementAndGet() > maxConnectionCount) {
+            if (!connectionMemory.tryReserve(BYTES_PER_CONNECTION)) {
                 channel.close();
                 return;
             }
+            channel.closeFuture().addListener(_ -> connectionMemory.addBytes(-BYTES_PER_CONNECTION));
             channel.pipeline().addLast(trafficMeter);
             if (tls != null) {
                 channel.pipeline().addLast(new TlsRequiredHandler(tls));

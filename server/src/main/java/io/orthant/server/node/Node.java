@@ -22,6 +22,7 @@ import io.orthant.server.recovery.SupersededException;
 import io.orthant.server.runtime.AnchorFiles;
 import io.orthant.server.runtime.DirectoryDisk;
 import io.orthant.server.runtime.Environment;
+import io.orthant.server.runtime.MemoryPools;
 import io.orthant.server.runtime.NettyEventLoop;
 import io.orthant.server.runtime.ResidentBudget;
 import io.orthant.server.runtime.ThreadPriority;
@@ -192,8 +193,10 @@ public final class Node implements AutoCloseable {
                 nativeHeap.close();
             }
         });
-        WorkerPools workers =
-                addResource(new WorkerPools(Runtime.getRuntime().availableProcessors(), metrics, this::haltProcess));
+        MemoryPools memory = new MemoryPools(Runtime.getRuntime().maxMemory());
+        memory.registerMetrics(metrics);
+        WorkerPools workers = addResource(
+                new WorkerPools(Runtime.getRuntime().availableProcessors(), memory, metrics, this::haltProcess));
         NettyEventLoop loop = addResource(new NettyEventLoop(this::haltProcess));
         Environment environment = new Environment(
                 options.nodeId(),
@@ -203,7 +206,7 @@ public final class Node implements AutoCloseable {
                 anchors,
                 new SplittableRandom(new SecureRandom().nextLong()),
                 metrics,
-                Runtime.getRuntime().maxMemory(),
+                memory,
                 nativeHeap,
                 this::haltProcess);
         ResidentBudget.startUpdates(environment);

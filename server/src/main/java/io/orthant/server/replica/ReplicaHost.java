@@ -120,8 +120,7 @@ public final class ReplicaHost implements ReplicaRegistry {
     public ReplicaHost(Environment environment, Transport transport) {
         this.environment = environment;
         this.transport = transport;
-        memory = new MemoryBudget(
-                environment.heapBytes(), environment.nativeHeap().getTagDictionary());
+        memory = new MemoryBudget(environment.memory(), environment.nativeHeap().getTagDictionary());
         segmentFiles = new SegmentFiles(environment, this::discardReplicasUsing);
         checkpointer = new Checkpointer(this, environment, memory);
         var _ = new Evictor(this, checkpointer::requestCheckpoint);

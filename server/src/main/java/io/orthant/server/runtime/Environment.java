@@ -9,7 +9,7 @@ import java.util.random.RandomGenerator;
  * Everything nondeterministic that a node uses besides the network; the simulator substitutes all of it.
  *
  * @param random only for the event loop
- * @param heapBytes the heap limit, from which components derive their memory budgets
+ * @param memory divides the Java heap
  * @param nativeHeap holds the tags and ID dictionaries of all replicas
  * @param fatalErrorHandler stops the node at once, as a crash would
  */
@@ -21,6 +21,15 @@ public record Environment(
         AnchorStore anchors,
         RandomGenerator random,
         MeterRegistry metrics,
-        long heapBytes,
+        MemoryPools memory,
         NativeHeap nativeHeap,
-        Consumer<Throwable> fatalErrorHandler) {}
+        Consumer<Throwable> fatalErrorHandler) {
+
+    public long heapBytes() {
+        return memory.getHeapBytes();
+    }
+
+    public MemoryPool getPool(MemoryUse use) {
+        return memory.getPool(use);
+    }
+}

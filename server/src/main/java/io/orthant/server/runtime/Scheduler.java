@@ -111,7 +111,7 @@ public final class Scheduler {
     private final Map<Long, Account> wideAccounts = new HashMap<>();
     private volatile boolean isDraining;
 
-    public Scheduler(Platform platform, int coreCount, long heapBytes, MeterRegistry metrics) {
+    public Scheduler(Platform platform, int coreCount, MemoryPools memory, MeterRegistry metrics) {
         this.platform = platform;
         long now = platform.getNanoTime();
         countLoad = new LoadAverage(2 * coreCount, now);
@@ -128,8 +128,11 @@ public final class Scheduler {
             };
             classes.add(new WorkClass(
                     priority,
-                    new ClassQueue(priority.getWorkerCount(coreCount), heapBytes),
-                    new TaskMemory(heapBytes),
+                    new ClassQueue(priority.getWorkerCount(coreCount), memory.getHeapBytes()),
+                    new TaskMemory(memory.getPool(
+                            priority == Priority.INTERACTIVE
+                                    ? MemoryUse.INTERACTIVE_EVALUATIONS
+                                    : MemoryUse.BULK_EVALUATIONS)),
                     budget));
             registerMetrics(classes.getLast(), metrics);
         }

@@ -18,8 +18,6 @@ public final class TaskMemory {
     public static final long EXEMPT_BYTES = 256 << 10;
 
     private static final long GRANT_UNIT_BYTES = 512 << 10;
-    private static final int HEAP_DIVISOR = 8;
-    private static final long MIN_LIMIT_BYTES = 16 << 20;
 
     private final FairQuota grants;
 
@@ -32,9 +30,9 @@ public final class TaskMemory {
     private final ArrayDeque<Reservation> waiters = new ArrayDeque<>();
     private long totalOvertakingBytes;
 
-    public TaskMemory(long heapBytes) {
-        long limitBytes = Math.max(MIN_LIMIT_BYTES, heapBytes / HEAP_DIVISOR);
-        grants = new FairQuota(limitBytes);
+    public TaskMemory(MemoryPool pool) {
+        long limitBytes = pool.getMaxBytes();
+        grants = new FairQuota(pool);
         maxOvertakingBytes = limitBytes / 4;
         maxGrantBytes = limitBytes - maxOvertakingBytes;
     }
@@ -60,7 +58,11 @@ public final class TaskMemory {
 
     private boolean tryGrant(Reservation reservation, long byteCount, boolean isOvertaking) {
         long addedBytes = byteCount - reservation.grantedBytes;
-        if (!grants.hasRoom(reservation.clientId, addedBytes)
+        // The limit may have fallen below the request. Then it waits only for the tasks that were ahead of it.
+        boolean isFirst = !isOvertaking
+                && grants.getTotalAmount() - reservation.grantedBytes
+                        <= totalOvertakingBytes - reservation.overtakingBytes;
+        if (!(isFirst || grants.hasRoom(reservation.clientId, addedBytes))
                 || (isOvertaking && totalOvertakingBytes + addedBytes > maxOvertakingBytes)) {
             return false;
         }

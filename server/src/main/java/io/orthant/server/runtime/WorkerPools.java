@@ -35,14 +35,15 @@ public final class WorkerPools implements Workers, Scheduler.Platform, AutoClose
     private final Consumer<Throwable> fatalErrorHandler;
     private volatile boolean isClosed;
 
-    public WorkerPools(int parallelism, MeterRegistry metrics, Consumer<Throwable> fatalErrorHandler) {
+    public WorkerPools(
+            int parallelism, MemoryPools memory, MeterRegistry metrics, Consumer<Throwable> fatalErrorHandler) {
         this.parallelism = parallelism;
         this.fatalErrorHandler = fatalErrorHandler;
         timer.prestartAllCoreThreads();
         for (Priority priority : Priority.values()) {
             pools.put(priority, startPool(priority));
         }
-        scheduler = new Scheduler(this, parallelism, Runtime.getRuntime().maxMemory(), metrics);
+        scheduler = new Scheduler(this, parallelism, memory, metrics);
     }
 
     @Override

@@ -30,6 +30,8 @@ import io.orthant.server.http.exchange.RequestBodyBudget;
 import io.orthant.server.http.exchange.RequestRecorder;
 import io.orthant.server.http.exchange.Response;
 import io.orthant.server.http.parameter.Fields;
+import io.orthant.server.runtime.MemoryPool;
+import io.orthant.server.runtime.MemoryPools;
 import io.orthant.server.security.AuditLog;
 import io.orthant.server.security.Role;
 import io.orthant.server.security.TokenRegistry;
@@ -76,7 +78,7 @@ class HttpServerTest {
     private static final int BLOCK_BYTES = 1 << 20;
     private static final String CLOSE = "Connection: close\r\n";
 
-    private final RequestBodyBudget budget = new RequestBodyBudget(BUDGET_BYTES);
+    private final RequestBodyBudget budget = new RequestBodyBudget(MemoryPool.ofFixedLimit(BUDGET_BYTES));
     private final CompletableFuture<Object> pendingResult = new CompletableFuture<>();
     private final CompletableFuture<InputStream> uploadBody = new CompletableFuture<>();
     private final FakeStream stream = new FakeStream();
@@ -124,7 +126,7 @@ class HttpServerTest {
                 budget,
                 _ -> Runnable::run,
                 error -> error);
-        server = HttpServer.listen(address, null, dispatcher, metrics);
+        server = HttpServer.listen(address, null, dispatcher, new MemoryPools(1 << 30), metrics);
     }
 
     @AfterEach
@@ -213,7 +215,7 @@ class HttpServerTest {
 
     @Test
     void chargesHeaderFieldsBeyondAnOrdinaryRequest() {
-        RequestBodyBudget headerBudget = new RequestBodyBudget(1 << 20);
+        RequestBodyBudget headerBudget = new RequestBodyBudget(MemoryPool.ofFixedLimit(1 << 20));
         String stalledHead = "POST /v1/echo HTTP/1.1\r\n" + "a:b\r\n".repeat(3200);
         List<EmbeddedChannel> channels = Stream.generate(() -> openChannel(headerBudget, stalledHead))
                 .limit(10)

@@ -47,7 +47,7 @@ class DuplicateGuardTest {
                 original.anchors(),
                 original.random(),
                 original.metrics(),
-                original.heapBytes(),
+                original.memory(),
                 original.nativeHeap(),
                 _ -> hasStopped = true);
         new DuplicateGuard(environment, transport, directory).start(false, List.of());

@@ -8,6 +8,7 @@ import io.orthant.server.replica.limits.MemoryBudget;
 import io.orthant.server.replica.range.Operation;
 import io.orthant.server.replica.range.Outcome;
 import io.orthant.server.replica.range.Write;
+import io.orthant.server.runtime.MemoryPools;
 import java.time.Duration;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -109,7 +110,7 @@ class FollowerBudgetTest extends AdmissionFixture {
 
     @Test
     void bulkWritesBesideStalledEntriesEndAtAThirdOfTheHeapAndLeaveMemoryForSmallUpdates() {
-        MemoryBudget memory = new MemoryBudget(240 << 20, new TagDictionary());
+        MemoryBudget memory = new MemoryBudget(new MemoryPools(240 << 20), new TagDictionary());
         memory.setUsedBytes(70 << 20);
         memory.setStalledBytes(70 << 20);
 

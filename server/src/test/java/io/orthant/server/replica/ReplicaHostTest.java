@@ -15,6 +15,7 @@ import io.orthant.server.replica.range.Outcome;
 import io.orthant.server.replica.range.Write;
 import io.orthant.server.replica.tags.TagOperation;
 import io.orthant.server.replica.tags.TagStep;
+import io.orthant.server.runtime.MemoryPools;
 import io.orthant.server.simulated.SimulatedDisk;
 import java.io.ByteArrayOutputStream;
 import java.io.PrintStream;
@@ -415,7 +416,7 @@ class ReplicaHostTest extends ReplicaHostFixture {
 
     @Test
     void unsavedEntriesOfALargeHeapFitOneLogBatch() {
-        MemoryBudget memory = new MemoryBudget(64L << 30, new TagDictionary());
+        MemoryBudget memory = new MemoryBudget(new MemoryPools(64L << 30), new TagDictionary());
         memory.setUsedBytes((1 << 30) + 1);
         assertThat(memory.tryReserve(1)).isFalse();
     }

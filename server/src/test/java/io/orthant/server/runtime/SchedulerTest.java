@@ -18,7 +18,7 @@ class SchedulerTest implements Scheduler.Platform {
     private long now;
     private int startedCount;
     private int maxStartedCount;
-    private final Scheduler scheduler = new Scheduler(this, 2, 256 << 20, new SimpleMeterRegistry());
+    private final Scheduler scheduler = new Scheduler(this, 2, new MemoryPools(256 << 20), new SimpleMeterRegistry());
 
     @Test
     void bulkWorkAndMaintenanceKeepTheirSharesInAnOverload() {

@@ -13,7 +13,7 @@ import org.junit.jupiter.api.Test;
 class TaskMemoryTest {
     private static final long MIB = 1 << 20;
 
-    private final TaskMemory memory = new TaskMemory(512 * MIB);
+    private final TaskMemory memory = new TaskMemory(MemoryPool.ofFixedLimit(64 * MIB));
     private final List<Reservation> resumed = new ArrayList<>();
 
     @Test

@@ -70,7 +70,7 @@ class WorkerPoolsTest {
     }
 
     private WorkerPools startWorkers() {
-        return new WorkerPools(1, new SimpleMeterRegistry(), fatalError::complete);
+        return new WorkerPools(1, new MemoryPools(512 << 20), new SimpleMeterRegistry(), fatalError::complete);
     }
 
     private static int readNiceness(Workers workers, Priority priority) {

@@ -5,6 +5,7 @@ import io.orthant.bitmap.memory.NativeHeap;
 import io.orthant.server.recovery.SupersededException;
 import io.orthant.server.runtime.Environment;
 import io.orthant.server.runtime.EventLoop;
+import io.orthant.server.runtime.MemoryPools;
 import io.orthant.server.runtime.Scheduler;
 import io.orthant.server.runtime.Workers;
 import java.lang.ref.Cleaner;
@@ -37,15 +38,16 @@ public final class SimulatedProcess {
         cpu = new SimulatedCpu(simulation, this, machine);
         // Like System.nanoTime, the clock has an arbitrary origin.
         nanoTimeOffset = random.nextLong(1L << 50);
+        MemoryPools memory = new MemoryPools(heapBytes);
         environment = new Environment(
                 machine.getNodeId(),
                 new Loop(),
-                new DelayedWorkers(heapBytes, metrics),
+                new DelayedWorkers(memory, metrics),
                 machine.getDisk().open(this::isAlive, machine::cutPower),
                 machine,
                 random.split(),
                 metrics,
-                heapBytes,
+                memory,
                 new NativeHeap(Long.MAX_VALUE),
                 this::handleFatalError);
         // A test may end without stopping its processes.
@@ -196,8 +198,8 @@ public final class SimulatedProcess {
         private final Scheduler scheduler;
         private long lastLogTaskTime;
 
-        DelayedWorkers(long heapBytes, MeterRegistry metrics) {
-            scheduler = new Scheduler(this, getParallelism(), heapBytes, metrics);
+        DelayedWorkers(MemoryPools memory, MeterRegistry metrics) {
+            scheduler = new Scheduler(this, getParallelism(), memory, metrics);
         }
 
         @Override

@@ -36,13 +36,13 @@ import io.orthant.server.coordinator.read.fanout.FanOut;
 import io.orthant.server.coordinator.read.protocol.Computation;
 import io.orthant.server.coordinator.read.protocol.Job;
 import io.orthant.server.coordinator.read.protocol.JobResult;
+import io.orthant.server.coordinator.read.protocol.Operand;
 import io.orthant.server.coordinator.read.protocol.PinnedVersion;
 import io.orthant.server.coordinator.read.protocol.Request;
 import io.orthant.server.coordinator.read.quorum.Query;
 import io.orthant.server.coordinator.read.repeats.RepeatedCounts;
 import io.orthant.server.coordinator.read.rpc.RpcClient;
 import io.orthant.server.coordinator.read.rpc.RpcServer;
-import io.orthant.server.coordinator.read.service.AsyncSemaphore;
 import io.orthant.server.coordinator.read.service.FrameAdmission;
 import io.orthant.server.coordinator.read.service.FrameService;
 import io.orthant.server.coordinator.read.service.PinTable;
@@ -58,6 +58,7 @@ import io.orthant.server.rpc.FailureDetector;
 import io.orthant.server.runtime.Environment;
 import io.orthant.server.runtime.EventLoop;
 import io.orthant.server.runtime.FairQuota;
+import io.orthant.server.runtime.MemoryUse;
 import io.orthant.server.runtime.SlicedThread;
 import io.orthant.server.trace.Stage;
 import io.orthant.server.transport.Transport;
@@ -87,12 +88,6 @@ public final class QueryCoordinator {
     /** Larger pages queue with the wide breakdowns; 2,048 pages of this size take 64 MiB. */
     private static final int MAX_SMALL_PAGE_SIZE = 4_096;
 
-    /** The largest page takes about 30 MB on its way to JSON, and a breakdown over 600,000 tags about 64 MB. */
-    private static final long HEAP_BYTES_PER_LARGE_RESULT = 128L << 20;
-
-    /** Until they are merged, the pages of 400 ranges take 20 MB with names of 30 bytes, and 65 MB with the longest. */
-    private static final long HEAP_BYTES_PER_IDLE_TIME_PAGE = 256L << 20;
-
     /** What the start of an export costs outside the workers: HTTP, the audit log and a round on the event loop. */
     private static final long EXPORT_START_NANOS = 2_000_000;
 
@@ -109,8 +104,6 @@ public final class QueryCoordinator {
     private final SelectService selectService;
     private final TagCountService tagCountService;
     private final ClientQueues clientQueues;
-    private final AsyncSemaphore largeResults;
-    private final AsyncSemaphore idleTimePages;
     private final Counter refusalCounter;
     private final FairQuota exports;
 
@@ -149,12 +142,8 @@ public final class QueryCoordinator {
         selectService = new SelectService(environment, pins);
         tagCountService = new TagCountService(environment, pins, rpc);
         clientQueues = new ClientQueues(loop);
-        largeResults =
-                new AsyncSemaphore(loop, Math.clamp(environment.heapBytes() / HEAP_BYTES_PER_LARGE_RESULT, 1, 16));
-        idleTimePages =
-                new AsyncSemaphore(loop, Math.clamp(environment.heapBytes() / HEAP_BYTES_PER_IDLE_TIME_PAGE, 1, 16));
         refusalCounter = environment.metrics().counter("orthant.read.refusals");
-        exports = new FairQuota(environment.heapBytes() / 3 / Export.MEMORY_BYTES);
+        exports = new FairQuota(environment.getPool(MemoryUse.EXPORTS));
     }
 
     /** Starts serving the requests of other coordinators. Only the event loop may call it. */
@@ -206,7 +195,11 @@ public final class QueryCoordinator {
     public CompletableFuture<BreakdownResponse> computeBreakdown(
             String expression, TagSelection selection, ReadOptions options) {
         TagReport report = TagReport.ofBreakdown(expression, selection, options);
-        return submitResult(report.isWide(), options, context -> report.readBreakdown(context, selection.top()));
+        return submitResult(
+                report.isWide(),
+                report.check().operands(),
+                options,
+                context -> report.readBreakdown(context, selection.top()));
     }
 
     /** {@code sizeListener} receives the page's size on the event loop before any ID is read, and may throw to refuse it. */
@@ -253,6 +246,7 @@ public final class QueryCoordinator {
         CheckedJob job = CheckedJob.parse(new Computation.Count(expression));
         return submitResult(
                 limit > MAX_SMALL_PAGE_SIZE,
+                job.operands(),
                 options,
                 context -> UserPage.readPage(context, job, limit, sizeListener, factory));
     }
@@ -260,7 +254,7 @@ public final class QueryCoordinator {
     public CompletableFuture<TagsResponse> listTags(
             String prefix, @Nullable String fromTag, int limit, ReadOptions options) {
         TagReport report = TagReport.ofListing(prefix, fromTag, limit, options);
-        return submitResult(report.isWide(), options, report::readListing);
+        return submitResult(report.isWide(), List.of(), options, report::readListing);
     }
 
     /** Checks the tags and that every range is available, so that these errors precede the first byte. */
@@ -280,12 +274,12 @@ public final class QueryCoordinator {
         boolean isRoaring = format == ExportFormat.ROARING64;
         long clientId = options.clientId();
         return submitExport(options, context -> {
-            if (!exports.hasRoom(clientId, 1)) {
-                return CompletableFuture.failedFuture(
-                        createRefusal("this node already streams " + exports.getTotalAmount() + " exports, "
-                                + exports.getAmount(clientId) + " of them to this client"));
+            if (!exports.hasRoom(clientId, Export.MEMORY_BYTES)) {
+                return CompletableFuture.failedFuture(createRefusal(
+                        "this node already streams " + exports.getTotalAmount() / Export.MEMORY_BYTES + " exports, "
+                                + exports.getAmount(clientId) / Export.MEMORY_BYTES + " of them to this client"));
             }
-            exports.addAmount(clientId, 1);
+            exports.addAmount(clientId, Export.MEMORY_BYTES);
             // All ranges are pinned at once, so that a save during the stream does not end it.
             return job.run(context, Query.Mode.BULK, true)
                     .<ExportStream>thenApply(answer -> new Export(
@@ -293,8 +287,9 @@ public final class QueryCoordinator {
                             new PinnedAudience(expression, answer.read(), context, isRoaring || needsLength),
                             isRoaring ? new RoaringEncoder() : new TextEncoder(needsLength),
                             answer.unverifiedTags(),
-                            () -> exports.addAmount(clientId, -1)))
-                    .whenComplete((_, failure) -> exports.addAmount(clientId, failure == null ? 0 : -1));
+                            () -> exports.addAmount(clientId, -Export.MEMORY_BYTES)))
+                    .whenComplete(
+                            (_, failure) -> exports.addAmount(clientId, failure == null ? 0 : -Export.MEMORY_BYTES));
         });
     }
 
@@ -373,8 +368,9 @@ public final class QueryCoordinator {
     /** Returns one page of the tags of {@code prefix}, from {@code fromTag} on. It reads no members. */
     public CompletableFuture<IdleTimes> readIdleTimes(String prefix, String fromTag, long timeoutMillis) {
         Job job = new Job(new Computation.ReadIdleTimes(prefix, fromTag));
-        return submitWithPermit(
-                idleTimePages,
+        return submitResult(
+                true,
+                List.of(),
                 new ReadOptions(IdInterval.ALL, true, timeoutMillis),
                 context -> context.runJob(job, IdInterval.ALL, Query.Mode.BULK)
                         .thenApplyAsync(IdleTimes::of, context.getBulkExecutor()));
@@ -400,33 +396,12 @@ public final class QueryCoordinator {
     }
 
     private <T> CompletableFuture<T> submitResult(
-            boolean isLarge, ReadOptions options, Function<ReadContext, CompletableFuture<T>> reader) {
-        if (!isLarge) {
-            return submitRequest(options, false, reader);
-        }
-        // A query of an unavailable range must fail before it takes a permit that queries of other ranges need (P4).
-        Job probe = new Job(new Computation.CheckTags(List.of(), null));
+            boolean isLarge,
+            List<Operand> operands,
+            ReadOptions options,
+            Function<ReadContext, CompletableFuture<T>> reader) {
         return submitRequest(
-                options,
-                false,
-                context -> context.runJob(probe, options.interval(), Query.Mode.ITEMIZED)
-                        .thenCompose(_ -> runWithPermit(largeResults, context, reader)));
-    }
-
-    private <T> CompletableFuture<T> submitWithPermit(
-            AsyncSemaphore permits, ReadOptions options, Function<ReadContext, CompletableFuture<T>> reader) {
-        return submitRequest(options, false, context -> runWithPermit(permits, context, reader));
-    }
-
-    private <T> CompletableFuture<T> runWithPermit(
-            AsyncSemaphore permits, ReadContext context, Function<ReadContext, CompletableFuture<T>> reader) {
-        long clientId = context.options().clientId();
-        CompletableFuture<ReadContext> permit = new CompletableFuture<>();
-        permits.acquirePermit(clientId, () -> permit.complete(context));
-        return permit.thenCompose(_ -> context.hasEnded()
-                        ? CompletableFuture.failedFuture(context.createTimeout())
-                        : reader.apply(context))
-                .whenComplete((_, _) -> loop.execute(() -> permits.releasePermit(clientId)));
+                options, false, isLarge ? context -> jobAdmission.runLargeQuery(operands, context, reader) : reader);
     }
 
     private <T> CompletableFuture<T> submitRequest(

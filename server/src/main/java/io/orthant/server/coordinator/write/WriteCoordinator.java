@@ -32,6 +32,7 @@ import io.orthant.server.replica.streams.StreamTable;
 import io.orthant.server.replica.tags.TagStep;
 import io.orthant.server.rpc.FailureDetector;
 import io.orthant.server.runtime.Environment;
+import io.orthant.server.runtime.MemoryUse;
 import io.orthant.server.runtime.Workers;
 import io.orthant.server.trace.Stage;
 import io.orthant.server.transport.Transport;
@@ -86,14 +87,13 @@ public final class WriteCoordinator {
             int relayNodeCount) {
         this.environment = environment;
         this.view = view;
-        budget = new WriteBudget(environment.heapBytes());
+        budget = new WriteBudget(environment.getPool(MemoryUse.WRITES));
         producers = new ProducerPool(environment);
         PeerMonitor peers = new PeerMonitor(environment.loop(), detector);
         RelaySelector relays = new RelaySelector(environment.loop(), view, peers, relayNodeCount);
         admission = new UpdateAdmission(environment, transport, view, peers, relays);
         dispatcher = new WriteDispatcher(environment, transport, view, peers, relays);
-        // With one budget, nodes that are full of their own requests would refuse to relay each other's.
-        WriteBudget relayBudget = new WriteBudget(environment.heapBytes() / 2);
+        WriteBudget relayBudget = new WriteBudget(environment.getPool(MemoryUse.RELAYED_WRITES));
         service = new WriteService(environment, transport, replicas, dispatcher, relayBudget);
         pairCounter = Counter.builder("orthant.write.pairs")
                 .description("Pairs in acknowledged requests that entered at this node")

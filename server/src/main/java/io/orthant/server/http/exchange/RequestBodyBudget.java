@@ -3,6 +3,7 @@ package io.orthant.server.http.exchange;
 import io.orthant.client.ErrorCode;
 import io.orthant.client.OrthantException;
 import io.orthant.server.runtime.FairQuota;
+import io.orthant.server.runtime.MemoryPool;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -14,13 +15,13 @@ public final class RequestBodyBudget {
     /** Stalled bodies may keep this fraction of the budget together, since their eviction would free little. */
     private static final int STALLED_SHARE_DIVISOR = 16;
 
-    private final long limitBytes;
+    private final MemoryPool pool;
     private final FairQuota quota;
     private final Set<BodyBuffer> arrivingBodies = ConcurrentHashMap.newKeySet();
 
-    public RequestBodyBudget(long limitBytes) {
-        this.limitBytes = limitBytes;
-        quota = new FairQuota(limitBytes);
+    public RequestBodyBudget(MemoryPool pool) {
+        this.pool = pool;
+        quota = new FairQuota(pool);
     }
 
     /**
@@ -34,7 +35,7 @@ public final class RequestBodyBudget {
         if (!quota.hasRoom(clientId, extraBytes) && reservedBytes > heldBytes) {
             throw new OrthantException(
                     ErrorCode.OVERLOADED,
-                    "the requests in progress on this node hold " + reservedBytes + " of " + limitBytes
+                    "the requests in progress on this node hold " + reservedBytes + " of " + pool.getLimitBytes()
                             + " bytes, and this one needs " + extraBytes + " more");
         }
         quota.addAmount(clientId, extraBytes);
@@ -64,7 +65,8 @@ public final class RequestBodyBudget {
                 .sorted(Map.Entry.comparingByValue(Comparator.reverseOrder()))
                 .toList();
         long stalledBytes = capacities.stream().mapToLong(Map.Entry::getValue).sum();
-        return (stalledBytes > limitBytes / STALLED_SHARE_DIVISOR || getReservedBytes() <= heldBytes + stalledBytes)
+        return (stalledBytes > pool.getLimitBytes() / STALLED_SHARE_DIVISOR
+                        || getReservedBytes() <= heldBytes + stalledBytes)
                 && capacities.stream().anyMatch(entry -> entry.getKey().evictIfStalled());
     }
 

@@ -1,33 +1,40 @@
 package io.orthant.server.replica.limits;
 
 import io.orthant.bitmap.names.TagDictionary;
+import io.orthant.server.runtime.MemoryPool;
+import io.orthant.server.runtime.MemoryPools;
+import io.orthant.server.runtime.MemoryUse;
 
 /** Bounds the heap of logs and deltas until a checkpoint releases it, and of producer tables until they expire (I8). */
 public final class MemoryBudget {
     /** About 3,000 scattered pairs, or under a millisecond on the loop. */
     public static final int SMALL_ENTRY_BYTES = 64 << 10;
 
-    /** One batch of the write-ahead log, limited to 2 GiB, must hold all unsaved entries and all producer tables. */
-    private static final long MAX_HEAP_BYTES = 4L << 30;
-
     /** Each checkpoint rewrites a delta file, so half of this doubled their CPU time (journal/bulk-pacing.md). */
     private static final long SMALL_HEAP_CHECKPOINT_BYTES = 64 << 20;
 
-    private final long heapBytes;
+    private final MemoryPool logMemory;
+    private final MemoryPool retainedMemory;
+    private final MemoryPool spillMemory;
+    /** Of the log's pool. Its thresholds are fractions of this. */
+    private final long limitBytes;
+
     private final ProducerBudget producerBudget;
     private final TagBudget tagBudget;
     private final DeltaBudget deltaBudget;
     private final DiskSpace diskSpace;
     private final LimitExchange limitExchange = new LimitExchange(this);
-    private long usedBytes;
     private long stalledBytes;
 
-    public MemoryBudget(long heapBytes, TagDictionary tagDictionary) {
-        this.heapBytes = Math.min(heapBytes, MAX_HEAP_BYTES);
-        diskSpace = new DiskSpace(heapBytes);
-        producerBudget = new ProducerBudget(heapBytes);
-        tagBudget = new TagBudget(heapBytes, tagDictionary);
-        deltaBudget = new DeltaBudget(this.heapBytes / 6);
+    public MemoryBudget(MemoryPools memory, TagDictionary tagDictionary) {
+        logMemory = memory.getPool(MemoryUse.LOG);
+        retainedMemory = memory.getPool(MemoryUse.RETAINED_LOG);
+        spillMemory = memory.getPool(MemoryUse.LOG_SPILL);
+        limitBytes = logMemory.getMaxBytes();
+        diskSpace = new DiskSpace(memory.getHeapBytes());
+        producerBudget = new ProducerBudget(memory.getPool(MemoryUse.PRODUCERS));
+        tagBudget = new TagBudget(memory.getPool(MemoryUse.TAG_NAMES), tagDictionary);
+        deltaBudget = new DeltaBudget(getBulkLimit());
     }
 
     public DeltaBudget getDeltaBudget() {
@@ -36,17 +43,17 @@ public final class MemoryBudget {
 
     /** The usage above which checkpoints run. A restart replays this much. */
     public long getCheckpointThreshold() {
-        return Math.max(heapBytes / 16, Math.min(heapBytes / 8, SMALL_HEAP_CHECKPOINT_BYTES));
+        return Math.max(limitBytes / 4, Math.min(limitBytes / 2, SMALL_HEAP_CHECKPOINT_BYTES));
     }
 
-    /** The size of the checkpointed entries that are kept for lagging members. */
-    public long getRetentionLimit() {
-        return heapBytes / 16;
+    /** For the checkpointed entries that are kept for lagging members. */
+    public MemoryPool getRetainedMemory() {
+        return retainedMemory;
     }
 
     /** The entries that one range may have waiting: enough to keep the followers' disks busy. */
     public long getUnappliedLimit() {
-        return Math.clamp(heapBytes / 128, 1 << 20, 16 << 20);
+        return Math.clamp(limitBytes / 32, 1 << 20, 16 << 20);
     }
 
     public ProducerBudget getProducerBudget() {
@@ -57,9 +64,9 @@ public final class MemoryBudget {
         return tagBudget;
     }
 
-    /** The heap of the trimmed entries that may wait for their write to a {@code LogSpill}. */
-    public long getUnwrittenSpillLimit() {
-        return heapBytes / 4;
+    /** For the trimmed entries that wait for their write to a {@code LogSpill}. */
+    public MemoryPool getSpillMemory() {
+        return spillMemory;
     }
 
     public LimitExchange getLimitExchange() {
@@ -68,15 +75,15 @@ public final class MemoryBudget {
 
     /** The encoded size of the open operations on whole tags, above which a large one waits. Each image of the first range has them. */
     public long getOpenOperationLimit() {
-        return heapBytes / 64;
+        return limitBytes / 16;
     }
 
     public long getUsedBytes() {
-        return usedBytes;
+        return logMemory.getUsedBytes();
     }
 
     public void setUsedBytes(long usedBytes) {
-        this.usedBytes = usedBytes;
+        logMemory.setUsedBytes(usedBytes);
     }
 
     /** @param stalledBytes the part of the used bytes in entries that wait for a commit, in ranges that make none */
@@ -86,7 +93,7 @@ public final class MemoryBudget {
 
     /** Returns whether so much memory waits in ranges without commits that only ranges with commits may add to it. */
     public boolean exceedsStalledLimit() {
-        return stalledBytes > heapBytes / 32;
+        return stalledBytes > limitBytes / 8;
     }
 
     public DiskSpace getDiskSpace() {
@@ -97,8 +104,8 @@ public final class MemoryBudget {
     public boolean tryReserve(long byteCount, boolean isBulk) {
         long exemptBytes = isBulk
                 ? (fitsBesideStalledEntries(byteCount) ? stalledBytes : 0)
-                : Math.min(stalledBytes, heapBytes / 8);
-        return tryReserve(byteCount, isBulk, usedBytes - exemptBytes);
+                : Math.min(stalledBytes, limitBytes / 2);
+        return tryReserve(byteCount, isBulk, getUsedBytes() - exemptBytes);
     }
 
     /**
@@ -106,7 +113,7 @@ public final class MemoryBudget {
      * up to 3/8. The limit lies between the two.
      */
     private boolean fitsBesideStalledEntries(long byteCount) {
-        return usedBytes + byteCount <= heapBytes / 3;
+        return getUsedBytes() + byteCount <= 2 * getBulkLimit();
     }
 
     /**
@@ -114,15 +121,19 @@ public final class MemoryBudget {
      * may themselves be waiting for the sender's budget, and the leaders' budgets bound them.
      */
     public boolean tryReserve(long byteCount) {
-        return tryReserve(byteCount, byteCount > SMALL_ENTRY_BYTES, usedBytes - stalledBytes);
+        return tryReserve(byteCount, byteCount > SMALL_ENTRY_BYTES, getUsedBytes() - stalledBytes);
     }
 
     /** Bulk entries are refused first, so that an import does not stall the update stream. */
     private boolean tryReserve(long byteCount, boolean isBulk, long countedBytes) {
-        if (byteCount > 0 && countedBytes > heapBytes / (isBulk ? 6 : 4)) {
+        if (byteCount > 0 && countedBytes > (isBulk ? getBulkLimit() : limitBytes)) {
             return false;
         }
-        usedBytes += byteCount;
+        logMemory.addBytes(byteCount);
         return true;
+    }
+
+    private long getBulkLimit() {
+        return limitBytes * 2 / 3;
     }
 }

@@ -5,6 +5,7 @@ import io.orthant.server.replica.range.ProducerTable;
 import io.orthant.server.replica.range.RangeImage;
 import io.orthant.server.replica.range.Write;
 import io.orthant.server.runtime.Environment;
+import io.orthant.server.runtime.MemoryPool;
 import java.util.List;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -31,17 +32,13 @@ public final class ProducerBudget {
 
     private static final int NODE_PRODUCER_PERCENT = 200;
 
-    private static final long MAX_HEAP_BYTES = 1 << 30;
-
-    /** Even the smallest heap remembers 50,000 producers. */
-    private static final long MIN_HEAP_BYTES = 8 << 20;
-
     /** A start writes all tables in one batch of the log, which is limited to 2 GiB. */
     private static final long MAX_ENCODED_BYTES = 768 << 20;
 
     /** A table of about 1,000 producers. Those of the nodes alone must not keep a range from splitting or moving. */
     private static final long SMALL_TABLE_ENCODED_BYTES = 48 << 10;
 
+    private final MemoryPool pool;
     private final long heapLimitBytes;
     private final long encodedLimitBytes;
     private final BackgroundMeasurement measurement = new BackgroundMeasurement();
@@ -52,8 +49,9 @@ public final class ProducerBudget {
     private long createdBytes;
     private int usagePercent;
 
-    ProducerBudget(long heapBytes) {
-        heapLimitBytes = Math.clamp(heapBytes / 6, MIN_HEAP_BYTES, MAX_HEAP_BYTES);
+    ProducerBudget(MemoryPool pool) {
+        this.pool = pool;
+        heapLimitBytes = pool.getMaxBytes();
         encodedLimitBytes = Math.min(6 * heapLimitBytes, MAX_ENCODED_BYTES);
     }
 
@@ -101,6 +99,7 @@ public final class ProducerBudget {
                     distinctBytes -> recordBytes = distinctBytes + createdBytes - startBytes);
         }
         long heapBytes = Math.min(recordBytes, unsharedBytes) + referenceBytes;
+        pool.setUsedBytes(heapBytes);
         int previousPercent = usagePercent;
         usagePercent = (int) Math.max(100 * heapBytes / heapLimitBytes, 100 * encodedBytes / encodedLimitBytes);
         if (previousPercent < NEW_PRODUCER_PERCENT && usagePercent >= NEW_PRODUCER_PERCENT) {

@@ -12,6 +12,7 @@ import io.orthant.server.replica.state.TagStager;
 import io.orthant.server.replica.tags.TagChange;
 import io.orthant.server.replica.tags.TagOperation;
 import io.orthant.server.replica.tags.TagStep;
+import io.orthant.server.runtime.MemoryPool;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.function.ToLongFunction;
@@ -23,9 +24,6 @@ import org.slf4j.LoggerFactory;
  */
 public final class TagBudget {
     private static final Logger LOGGER = LoggerFactory.getLogger(TagBudget.class);
-
-    /** Even the smallest heap holds 80,000 tags. */
-    private static final long MIN_LIMIT_BYTES = 8 << 20;
 
     /** An update with a name takes at least 4 bytes of a batch, and a replace stores the name twice. */
     private static final int MAX_BYTES_PER_BATCH_BYTE = 2 * (TagDictionary.NAME_OVERHEAD_BYTES / 4 + 1);
@@ -40,6 +38,7 @@ public final class TagBudget {
         long getByteCount(byte[] bytes, int offset, int length);
     }
 
+    private final MemoryPool pool;
     private final long limitBytes;
     private final TagDictionary dictionary;
     private long usedBytes;
@@ -50,9 +49,10 @@ public final class TagBudget {
     private long releasedBytes;
     private boolean hasLoggedRefusal;
 
-    public TagBudget(long heapBytes, TagDictionary dictionary) {
+    public TagBudget(MemoryPool pool, TagDictionary dictionary) {
         this.dictionary = dictionary;
-        limitBytes = Math.max(heapBytes / 6, MIN_LIMIT_BYTES);
+        this.pool = pool;
+        limitBytes = pool.getMaxBytes();
     }
 
     public long getUsedBytes() {
@@ -229,6 +229,7 @@ public final class TagBudget {
 
     public void updateUsage() {
         usedBytes = dictionary.getReferencedBytes();
+        pool.setUsedBytes(usedBytes);
         hasLoggedRefusal &= isHalfFull();
         reservedBytes -= releasedBytes;
         releasedBytes = 0;

@@ -150,11 +150,13 @@ public final class Checkpointer {
         memory.setStalledBytes(stalledBytes);
         memory.getProducerBudget().updateUsage(environment, producerTables, streamBytes);
         host.getStore().setImageBytes(imageBytes);
-        while (retainedBytes > memory.getRetentionLimit()) {
+        while (retainedBytes > memory.getRetainedMemory().getLimitBytes()) {
             Replica largest = Collections.max(host.getReplicas(), Comparator.comparingLong(this::getRetainedBytes));
             retainedBytes -= getRetainedBytes(largest);
             logHolds.trimLog(largest, largest.getPersistence().getImageIndex());
         }
+        memory.getRetainedMemory().setUsedBytes(retainedBytes);
+        memory.getSpillMemory().setUsedBytes(logHolds.getUnwrittenBytes());
     }
 
     private long getRetainedBytes(Replica replica) {

@@ -11,6 +11,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -169,15 +170,17 @@ public final class LogHolds {
                 log, throughIndex, host.getStore().getSegmentFiles().createName(hold.replica.getRangeId()));
     }
 
+    long getUnwrittenBytes() {
+        return streamSpills().mapToLong(LogSpill::getUnwrittenBytes).sum();
+    }
+
+    private Stream<LogSpill> streamSpills() {
+        return holds.values().stream().flatMap(hold -> Stream.ofNullable(hold.spill));
+    }
+
     private @Nullable String findExceededLimit(Hold hold, long addedBytes) {
-        long unwrittenBytes = 0;
-        int fileCount = 0;
-        for (Hold other : holds.values()) {
-            if (other.spill != null) {
-                unwrittenBytes += other.spill.getUnwrittenBytes();
-                fileCount += other.spill.getFileCount();
-            }
-        }
+        long unwrittenBytes = getUnwrittenBytes();
+        int fileCount = streamSpills().mapToInt(LogSpill::getFileCount).sum();
         long fileBytes = hold.replica.getPersistence().getFiles().stream()
                 .mapToLong(SegmentFile::getByteCount)
                 .sum();
@@ -185,7 +188,8 @@ public final class LogHolds {
         if (hold.spill != null && hold.spill.getBytesBetween(0, Long.MAX_VALUE) + addedBytes > maxBytes) {
             return "it is more than " + maxBytes + " bytes of updates behind";
         }
-        if (unwrittenBytes > 0 && unwrittenBytes + addedBytes > memory.getUnwrittenSpillLimit()) {
+        if (unwrittenBytes > 0
+                && unwrittenBytes + addedBytes > memory.getSpillMemory().getLimitBytes()) {
             return unwrittenBytes + " bytes of earlier entries are not written yet";
         }
         if (fileCount >= MAX_FILE_COUNT) {

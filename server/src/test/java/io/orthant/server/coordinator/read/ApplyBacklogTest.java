@@ -118,7 +118,7 @@ class ApplyBacklogTest {
                 original.anchors(),
                 original.random(),
                 original.metrics(),
-                original.heapBytes(),
+                original.memory(),
                 original.nativeHeap(),
                 original.fatalErrorHandler());
     }

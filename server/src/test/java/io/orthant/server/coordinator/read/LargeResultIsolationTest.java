@@ -13,11 +13,9 @@ import io.orthant.server.coordinator.read.fanout.FanOut;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The first range is on n1 to n3 and healthy. The second is on n4, n5 and n1, and has lost its majority (P4). */
 class LargeResultIsolationTest {
@@ -53,7 +51,6 @@ class LargeResultIsolationTest {
     }
 
     @Test
-    @ExpectedToFail(value = "a query holds its permit during the tag check", withExceptions = CompletionException.class)
     void tagChecksInAnUnavailableRangeDoNotFailOtherQueries() {
         assertThat(startBreakdowns("second", FIRST_RANGE)).hasSize(CLIENT_COUNT);
 
@@ -61,6 +58,23 @@ class LargeResultIsolationTest {
                 queries.computeBreakdown("ALL", AGES, new ReadOptions(FIRST_RANGE.interval(), false, 2_000)));
 
         assertThat(response.tags().getFirst().count()).isEqualTo(2);
+    }
+
+    @Test
+    void queriesThatWaitWhenARangeFailsDoNotFailThoseOfAnother() {
+        cluster.simulation.getNetwork().healLinks();
+        cluster.simulation.runFor(Duration.ofSeconds(5));
+        List<CompletableFuture<BreakdownResponse>> waiting = IntStream.rangeClosed(1, 3 * CLIENT_COUNT)
+                .mapToObj(clientId -> queries.computeBreakdown(
+                        "ALL", AGES, new ReadOptions(IdInterval.ALL, false, 60_000).withClientId(clientId)))
+                .toList();
+        cluster.simulation.waitUntil(() -> waiting.stream().anyMatch(CompletableFuture::isDone), Duration.ofSeconds(1));
+        cluster.cutLinks(List.of("n4", "n5"), List.of("n1", "n2", "n3"));
+
+        BreakdownResponse response = cluster.simulation.awaitResult(queries.computeBreakdown("ALL", AGES, FIRST_RANGE));
+
+        assertThat(response.tags().getFirst().count()).isEqualTo(2);
+        cluster.awaitError(waiting.getLast(), ErrorCode.RANGE_UNAVAILABLE);
     }
 
     private List<CompletableFuture<BreakdownResponse>> startBreakdowns(String expression, ReadOptions options) {

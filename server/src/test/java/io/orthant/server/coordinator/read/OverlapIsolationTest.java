@@ -10,11 +10,9 @@ import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Four ranges are on n1 to n3. The last range is on n4, n5 and n1, and only it has the tag {@code remote} (P4). */
 class OverlapIsolationTest {
@@ -51,7 +49,6 @@ class OverlapIsolationTest {
     }
 
     @Test
-    @ExpectedToFail(value = "a query holds its lease during the tag check", withExceptions = CompletionException.class)
     void tagChecksInAnUnavailableRangeDoNotFailOtherOverlaps() {
         cutOffMajorityOfLastRange();
 

@@ -3,6 +3,7 @@ package io.orthant.server.replica.group;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import io.orthant.server.runtime.MemoryPools;
 import io.orthant.server.runtime.WorkerPools;
 import java.util.ArrayList;
 import java.util.List;
@@ -27,7 +28,8 @@ class ApplyQueueTest {
     }
 
     @AutoClose
-    private final WorkerPools workers = new WorkerPools(8, new SimpleMeterRegistry(), _ -> {});
+    private final WorkerPools workers =
+            new WorkerPools(8, new MemoryPools(512 << 20), new SimpleMeterRegistry(), _ -> {});
 
     private final BlockingQueue<Runnable> loopTasks = new LinkedBlockingQueue<>();
     private final List<Integer> completedJobs = new ArrayList<>();

@@ -1,60 +1,108 @@
 package io.orthant.server.coordinator.read.admission;
 
-import io.orthant.bitmap.IdInterval;
 import io.orthant.server.coordinator.read.context.CheckedJob;
 import io.orthant.server.coordinator.read.context.ReadContext;
-import io.orthant.server.coordinator.read.protocol.Computation;
-import io.orthant.server.coordinator.read.protocol.Job;
-import io.orthant.server.coordinator.read.quorum.Query;
+import io.orthant.server.coordinator.read.protocol.Operand;
 import io.orthant.server.coordinator.read.service.ResultMemory;
 import io.orthant.server.runtime.Environment;
 import io.orthant.server.runtime.EventLoop;
+import io.orthant.server.runtime.MemoryUse;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 
-/** Starts a count or an overlap once this node has memory for the values of all its ranges. Only the event loop may call it. */
+/**
+ * Starts a query once this node has memory for its result. Only the event loop may call it.
+ *
+ * <p>No query may hold a lease while it waits for an unavailable range, or those of other ranges would wait behind it (P4). So a query first
+ * <em>probes</em> the ranges without a lease: it fails there if it needs an unavailable one, and learns which of its tags it cannot check.
+ * If a holder of a lease still meets an unavailable range, that range has just failed, and all queries that wait probe again.
+ */
 public final class JobAdmission {
-    /** It has no values, and shares its frames with counts. */
-    private static final Job AVAILABILITY_PROBE = new Job(new Computation.Count(List.of()));
-
     /** So few values take less than the rest of an evaluation. Plain counts thus skip the lookup of their routes. */
     private static final int MAX_EXEMPT_VALUE_COUNT = 8;
 
-    private final EventLoop loop;
-    private final ResultMemory bulkMemory;
+    /** The largest page takes about 30 MiB on its way to JSON. */
+    private static final int MIN_LARGE_RESULT_MEBIBYTES = 32;
+    /** A breakdown over 600,000 tags, or the idle times of 400 ranges. A smaller heap holds fewer tags. */
+    private static final int MAX_LARGE_RESULT_MEBIBYTES = 64;
 
-    /** Cheap jobs do not wait behind the others. */
-    private final ResultMemory cheapMemory;
+    private final EventLoop loop;
+    private final ResultMemory narrowMemory;
+    private final ResultMemory wideMemory;
+    private final ResultMemory largeMemory;
+    private final long largeResultBytes;
+    private long lateFailureCount;
 
     public JobAdmission(Environment environment) {
         loop = environment.loop();
-        bulkMemory = new ResultMemory(environment);
-        cheapMemory = new ResultMemory(environment);
+        narrowMemory = new ResultMemory(environment, MemoryUse.NARROW_RESULTS);
+        wideMemory = new ResultMemory(environment, MemoryUse.RESULTS);
+        largeMemory = new ResultMemory(environment, MemoryUse.LARGE_RESULTS);
+        largeResultBytes = (long) Math.clamp(
+                        environment.heapBytes() / 8 >> 20, MIN_LARGE_RESULT_MEBIBYTES, MAX_LARGE_RESULT_MEBIBYTES)
+                << 20;
     }
 
+    /** Runs a count or an overlap, whose result has the values of all its ranges. */
     public CompletableFuture<CheckedJob.Answer> runJob(CheckedJob job, ReadContext context) {
         if (job.job().getValueCount() <= MAX_EXEMPT_VALUE_COUNT) {
             return job.run(context);
         }
-        IdInterval interval = context.options().interval();
-        ResultMemory memory = job.isCheap() ? cheapMemory : bulkMemory;
-        ResultMemory.Lease lease = memory.createLease(
-                context.options().clientId(),
-                List.of(job.job()),
-                context.services().view().getRoutes(interval).size());
-        // A query of an unavailable range must fail before it queues ahead of the queries of other ranges (P4).
-        CompletableFuture<CheckedJob.Answer> answer = lease.tryAcquire()
-                ? job.run(context)
-                : context.runJob(AVAILABILITY_PROBE, interval, Query.Mode.SHARED)
-                        .thenCompose(_ -> runAfterGrant(job, context, lease));
-        return answer.whenComplete((_, _) -> loop.execute(lease::release));
+        ResultMemory.Lease lease = (job.isCheap() ? narrowMemory : wideMemory)
+                .createLease(
+                        context.options().clientId(),
+                        List.of(job.job()),
+                        context.services()
+                                .view()
+                                .getRoutes(context.options().interval())
+                                .size());
+        return lease.isExempt() ? job.run(context) : runWithLease(lease, job.operands(), context, job::run);
     }
 
-    private static CompletableFuture<CheckedJob.Answer> runAfterGrant(
-            CheckedJob job, ReadContext context, ResultMemory.Lease lease) {
+    /** Runs a wide breakdown or listing, or a large page, whose tag check covers {@code operands}. */
+    public <T> CompletableFuture<T> runLargeQuery(
+            List<Operand> operands, ReadContext context, Function<ReadContext, CompletableFuture<T>> reader) {
+        return runWithLease(
+                largeMemory.createLease(context.options().clientId(), largeResultBytes), operands, context, reader);
+    }
+
+    private <T> CompletableFuture<T> runWithLease(
+            ResultMemory.Lease lease,
+            List<Operand> operands,
+            ReadContext context,
+            Function<ReadContext, CompletableFuture<T>> reader) {
+        return CheckedJob.probeRanges(operands, context).thenCompose(probedContext -> {
+            long knownFailureCount = lateFailureCount;
+            return acquireLease(lease).thenCompose(_ -> {
+                if (!context.hasEnded() && lateFailureCount == knownFailureCount) {
+                    return runReader(lease, probedContext, reader);
+                }
+                lease.release();
+                return context.hasEnded()
+                        ? CompletableFuture.failedFuture(context.createTimeout())
+                        : runWithLease(lease, operands, context, reader);
+            });
+        });
+    }
+
+    private static CompletableFuture<Boolean> acquireLease(ResultMemory.Lease lease) {
         CompletableFuture<Boolean> grant = new CompletableFuture<>();
-        lease.awaitGrant(() -> grant.complete(true));
-        return grant.thenCompose(
-                _ -> context.hasEnded() ? CompletableFuture.failedFuture(context.createTimeout()) : job.run(context));
+        if (lease.tryAcquire()) {
+            grant.complete(true);
+        } else {
+            lease.awaitGrant(() -> grant.complete(true));
+        }
+        return grant;
+    }
+
+    private <T> CompletableFuture<T> runReader(
+            ResultMemory.Lease lease, ReadContext context, Function<ReadContext, CompletableFuture<T>> reader) {
+        return CompletableFuture.completedFuture(context)
+                .thenCompose(reader)
+                .whenComplete((_, _) -> loop.execute(() -> {
+                    lateFailureCount += context.probe().hasMetUnavailableRange() ? 1 : 0;
+                    lease.release();
+                }));
     }
 }

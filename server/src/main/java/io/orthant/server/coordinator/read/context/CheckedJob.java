@@ -19,8 +19,10 @@ import io.orthant.server.coordinator.read.service.NearMatches;
 import io.orthant.server.placement.cluster.Route;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,6 +35,9 @@ import org.jspecify.annotations.Nullable;
 public record CheckedJob(Job job, List<Operand> operands, CheckedDays days, CostClass costClass) {
     /** Bounds a frame, which every node parses. One expression of 10,000 names of 100 characters fits. */
     private static final int MAX_TEXT_LENGTH = ExpressionExpander.MAX_TEXT_LENGTH;
+
+    /** It has no values, and shares its frames with counts. */
+    private static final Job AVAILABILITY_PROBE = new Job(new Computation.Count(List.of()));
 
     /** Near matches are optional: they cover a few tags, come from a few ranges, and do not delay the error much. */
     private static final int MAX_DESCRIBED_OPERAND_COUNT = 5;
@@ -122,6 +127,30 @@ public record CheckedJob(Job job, List<Operand> operands, CheckedDays days, Cost
                 new ConsistentRead(context, job, context.options().interval(), mode, isPinned), ReadVersion.INITIAL, 1);
     }
 
+    /**
+     * Waits for the ranges as a job with {@code operands} would, but evaluates nothing. Fails if a range of the interval is unavailable,
+     * and otherwise returns a context in which the job waits for no range that was.
+     */
+    public static CompletableFuture<ReadContext> probeRanges(List<Operand> operands, ReadContext context) {
+        IdInterval interval = context.options().interval();
+        boolean mayCheckOtherRanges = !operands.isEmpty() && !interval.equals(IdInterval.ALL);
+        CompletableFuture<JobResult> inside = mayCheckOtherRanges
+                ? context.runJob(createCheck(operands), interval, Query.Mode.ITEMIZED)
+                : context.runJob(AVAILABILITY_PROBE, interval, Query.Mode.SHARED);
+        return inside.thenCompose(result -> findUnverified(selectMissing(operands, result), context))
+                .thenApply(unverified -> context.withProbe(
+                        new RangeProbe(unverified.stream().map(Operand::getName).collect(Collectors.toSet()))));
+    }
+
+    private static CompletableFuture<List<Operand>> findUnverified(List<Operand> missing, ReadContext context) {
+        return missing.isEmpty()
+                ? CompletableFuture.completedFuture(missing)
+                : checkOtherRanges(context, createCheck(missing))
+                        .thenApply(result -> result.status() == JobResult.Status.COMPLETE
+                                ? List.of()
+                                : selectMissing(missing, result));
+    }
+
     private CompletableFuture<Answer> runAttempt(ConsistentRead reader, ReadVersion minimum, int attemptCount) {
         ReadVersion required = reader.context().options().version();
         return reader.readAtLeast(required != null && attemptCount == 1 ? required : minimum)
@@ -156,19 +185,34 @@ public record CheckedJob(Job job, List<Operand> operands, CheckedDays days, Cost
                         && context.options().interval().equals(IdInterval.ALL))) {
             return createAnswer(context, read, missing, read.jobResult());
         }
-        // The check gets half of the remaining time, so that ranges outside the interval cannot fail the query (P4).
-        Job check = new Job(
-                        new Computation.CheckTags(
-                                missing.stream().map(Operand::toExpression).toList(), null),
-                        missing.size())
-                .forAttempt(Job.NO_PIN, read.version().committedIds(), null);
-        long maxTimeoutNanos = context.options().allowsUnknownTags() ? OPTIONAL_CHECK_TIMEOUT_NANOS : Long.MAX_VALUE;
-        return context.withTimeout(Math.min(maxTimeoutNanos, (context.deadlineNanos() - context.getNanoTime()) / 2))
-                .tryJob(check, IdInterval.ALL, Query.Mode.TAG_CHECK)
+        // The ranges that did not answer the probe get no second chance, since the query now holds memory.
+        List<Operand> checked = missing.stream()
+                .filter(operand -> !context.probe().isUnverified(operand.getName()))
+                .toList();
+        if (checked.isEmpty()) {
+            return createAnswer(context, read, missing, JobResult.ofNoRange(job, JobResult.Status.UNAVAILABLE));
+        }
+        return checkOtherRanges(
+                        context,
+                        createCheck(checked)
+                                .forAttempt(Job.NO_PIN, read.version().committedIds(), null))
                 .thenCompose(result -> {
                     String newerTag = read.version().findNewerTag(result.digest());
                     if (newerTag == null) {
-                        return createAnswer(context, read, selectMissing(missing, result), result);
+                        if (result.status() != JobResult.Status.COMPLETE) {
+                            context.probe().recordUnavailableRange();
+                        }
+                        Set<Operand> unknown = Set.copyOf(selectMissing(checked, result));
+                        return createAnswer(
+                                context,
+                                read,
+                                missing.stream()
+                                        .filter(operand -> unknown.contains(operand)
+                                                || context.probe().isUnverified(operand.getName()))
+                                        .toList(),
+                                checked.size() == missing.size()
+                                        ? result
+                                        : JobResult.ofNoRange(job, JobResult.Status.UNAVAILABLE));
                     }
                     // A tag that a save has created since the first round would otherwise count as known and empty.
                     if (attemptCount == ConsistentRead.MAX_ATTEMPT_COUNT) {
@@ -178,6 +222,20 @@ public record CheckedJob(Job job, List<Operand> operands, CheckedDays days, Cost
                     context.services().tagRetryCounter().increment();
                     return runAttempt(reader, read.version().addOperations(result.digest()), attemptCount + 1);
                 });
+    }
+
+    private static Job createCheck(List<Operand> operands) {
+        return new Job(
+                new Computation.CheckTags(
+                        operands.stream().map(Operand::toExpression).toList(), null),
+                operands.size());
+    }
+
+    /** The check gets half of the remaining time, so that ranges outside the interval cannot fail the query (P4). */
+    private static CompletableFuture<JobResult> checkOtherRanges(ReadContext context, Job check) {
+        long maxTimeoutNanos = context.options().allowsUnknownTags() ? OPTIONAL_CHECK_TIMEOUT_NANOS : Long.MAX_VALUE;
+        return context.withTimeout(Math.min(maxTimeoutNanos, (context.deadlineNanos() - context.getNanoTime()) / 2))
+                .tryJob(check, IdInterval.ALL, Query.Mode.TAG_CHECK);
     }
 
     private CompletableFuture<Answer> createAnswer(

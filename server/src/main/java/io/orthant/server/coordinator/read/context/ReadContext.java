@@ -20,6 +20,7 @@ import io.orthant.server.runtime.Workers;
 import io.orthant.server.transport.Transport;
 import java.util.Collection;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
@@ -37,7 +38,17 @@ public record ReadContext(
         ReadOptions options,
         long deadlineNanos,
         BooleanSupplier isAbandoned,
-        Supplier<CompletableFuture<Boolean>> readmitter) {
+        Supplier<CompletableFuture<Boolean>> readmitter,
+        RangeProbe probe) {
+
+    public ReadContext(
+            Services services,
+            ReadOptions options,
+            long deadlineNanos,
+            BooleanSupplier isAbandoned,
+            Supplier<CompletableFuture<Boolean>> readmitter) {
+        this(services, options, deadlineNanos, isAbandoned, readmitter, new RangeProbe(Set.of()));
+    }
     /** Creates the context of a request that no queue has admitted. */
     public ReadContext(Services services, ReadOptions options, long deadlineNanos, BooleanSupplier isAbandoned) {
         this(services, options, deadlineNanos, isAbandoned, () -> CompletableFuture.completedFuture(true));
@@ -69,7 +80,11 @@ public record ReadContext(
     }
 
     public ReadContext withTimeout(long timeoutNanos) {
-        return new ReadContext(services, options, getNanoTime() + timeoutNanos, isAbandoned, readmitter);
+        return new ReadContext(services, options, getNanoTime() + timeoutNanos, isAbandoned, readmitter, probe);
+    }
+
+    ReadContext withProbe(RangeProbe newProbe) {
+        return new ReadContext(services, options, deadlineNanos, isAbandoned, readmitter, newProbe);
     }
 
     /** Returns the result of {@code job}, which may be incomplete. */
@@ -153,6 +168,7 @@ public record ReadContext(
         if (result.status() == JobResult.Status.TIMEOUT) {
             return createTimeout();
         }
+        probe.recordUnavailableRange();
         List<IdInterval> intervals = result.unavailableIntervals();
         return new OrthantException(
                 ErrorCode.RANGE_UNAVAILABLE,

@@ -1,15 +1,13 @@
 package io.orthant.server.coordinator.read.repeats;
 
+import io.orthant.server.runtime.MemoryPool;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 
-/** The histories of the expressions that were counted last, within a share of the heap. Any thread may call it. */
+/** The histories of the expressions that were counted last, within their memory pool. Any thread may call it. */
 final class CountHistories {
-    /** With a heap of 2 GiB and 60 ranges, that is 40,000 expressions. */
-    private static final int HEAP_DIVISOR = 32;
-
     /** A history without its counts, its key and its map entry. */
     private static final int ENTRY_BYTES = 160;
 
@@ -19,15 +17,15 @@ final class CountHistories {
     /** A hedge or a retry of an expression's first count arrives sooner. */
     private static final long MIN_REPEAT_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
-    private final long maxBytes;
+    private final MemoryPool memory;
 
     /** From the least to the most recently used. */
     private final LinkedHashMap<CountKey, CountHistory> histories = new LinkedHashMap<>(16, 0.75f, true);
 
     private final Map<Long, Integer> replicaIndexesByRangeId = new HashMap<>();
 
-    CountHistories(long heapBytes) {
-        maxBytes = heapBytes / HEAP_DIVISOR;
+    CountHistories(MemoryPool memory) {
+        this.memory = memory;
     }
 
     /** Returns the history of {@code key}, which is empty if it is new. */
@@ -65,10 +63,12 @@ final class CountHistories {
     }
 
     private void removeOldest(long now) {
+        long limitBytes = memory.getLimitBytes();
         while (!histories.isEmpty()
-                && (getByteCount() > maxBytes
+                && (getByteCount() > limitBytes
                         || now - histories.firstEntry().getValue().lastUseNanos > MAX_IDLE_NANOS)) {
             histories.pollFirstEntry();
         }
+        memory.setUsedBytes(getByteCount());
     }
 }

@@ -4,6 +4,7 @@ import io.orthant.server.replica.range.LocalReplicas;
 import io.orthant.server.replica.range.ReadView;
 import io.orthant.server.runtime.Environment;
 import io.orthant.server.runtime.EventLoop;
+import io.orthant.server.runtime.MemoryUse;
 import io.orthant.server.transport.Transport;
 import java.util.concurrent.TimeUnit;
 
@@ -26,9 +27,8 @@ public final class RepeatedCounts {
     public RepeatedCounts(Environment environment, Transport transport, LocalReplicas replicas) {
         this.replicas = replicas;
         loop = environment.loop();
-        histories = new CountHistories(environment.heapBytes());
+        histories = new CountHistories(environment.getPool(MemoryUse.REPEATED_COUNTS));
         exchange = new CountExchange(environment, transport, replicas, histories);
-        environment.metrics().gauge("orthant.read.stored.counts.bytes", histories, CountHistories::getByteCount);
     }
 
     /** Only the event loop may call it. */

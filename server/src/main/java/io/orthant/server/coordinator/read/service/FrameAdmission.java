@@ -6,6 +6,7 @@ import io.orthant.server.coordinator.read.protocol.Response;
 import io.orthant.server.coordinator.read.rpc.RpcServer;
 import io.orthant.server.runtime.Environment;
 import io.orthant.server.runtime.EventLoop;
+import io.orthant.server.runtime.MemoryUse;
 import io.orthant.server.trace.Stage;
 
 /**
@@ -20,7 +21,7 @@ public final class FrameAdmission {
     public FrameAdmission(Environment environment, FrameService frameService) {
         this.frameService = frameService;
         loop = environment.loop();
-        memory = new ResultMemory(environment);
+        memory = new ResultMemory(environment, MemoryUse.FRAME_RESULTS);
     }
 
     public void handleFrame(Request.Frame frame, RpcServer.ActiveCall call) {

@@ -74,13 +74,17 @@ public final class FrameService {
         this.replicas = replicas;
         this.pins = pins;
         this.replacedVersions = replacedVersions;
+        PlanCache plans = new PlanCache(environment.memory());
+        environment
+                .loop()
+                .execute(() -> environment.loop().repeat(TimeUnit.SECONDS.toNanos(1), plans::evictRepeatedJobs));
         StoredSets storedSets = new StoredSets(environment.nativeHeap());
         environment.metrics().gauge("orthant.read.stored.sets.bytes", storedSets, StoredSets::getByteCount);
         services = new CountServices(
                 environment.metrics(),
                 new WorkerLoad(environment),
                 new PassPacer(environment.loop(), environment.workers().getParallelism()),
-                new PlanCache(environment.heapBytes()),
+                plans,
                 repeats,
                 storedSets);
     }

@@ -11,6 +11,8 @@ import io.orthant.server.replica.range.ViewLease;
 import io.orthant.server.replica.streams.StreamTable;
 import io.orthant.server.runtime.Environment;
 import io.orthant.server.runtime.EventLoop;
+import io.orthant.server.runtime.MemoryPool;
+import io.orthant.server.runtime.MemoryUse;
 import io.orthant.server.runtime.Workers;
 import io.orthant.server.transport.Transport;
 import java.util.HashMap;
@@ -34,9 +36,6 @@ public final class PinTable {
 
     private static final long CHECK_PERIOD_NANOS = TimeUnit.SECONDS.toNanos(1);
 
-    private static final int HEAP_DIVISOR = 6;
-    private static final long MIN_HEAP_LIMIT_BYTES = 16 << 20;
-
     /** A measurement visits all versions, so one runs early only once the new ones may take this fraction of the limit. */
     private static final int UNMEASURED_DIVISOR = 8;
 
@@ -52,7 +51,7 @@ public final class PinTable {
     private final Environment environment;
     private final EventLoop loop;
     private final LocalReplicas replicas;
-    private final long heapLimitBytes;
+    private final MemoryPool memory;
 
     /** In order of expiry. */
     private final LinkedHashMap<Long, Pin> pinsById = new LinkedHashMap<>();
@@ -65,7 +64,7 @@ public final class PinTable {
 
     public PinTable(Environment environment, LocalReplicas replicas) {
         this.replicas = replicas;
-        heapLimitBytes = Math.max(environment.heapBytes() / HEAP_DIVISOR, MIN_HEAP_LIMIT_BYTES);
+        memory = environment.getPool(MemoryUse.PINS);
         this.environment = environment;
         loop = environment.loop();
     }
@@ -104,7 +103,7 @@ public final class PinTable {
         }
         renewPin(pinId);
         evictPins();
-        if (unmeasuredBytes > heapLimitBytes / UNMEASURED_DIVISOR) {
+        if (unmeasuredBytes > memory.getLimitBytes() / UNMEASURED_DIVISOR) {
             enforceHeapLimit();
         }
     }
@@ -164,6 +163,7 @@ public final class PinTable {
     private void enforceHeapLimit() {
         unmeasuredBytes = 0;
         if (pinsById.size() <= 1) {
+            memory.setUsedBytes(0);
             return;
         }
         HeapFootprint footprint = new HeapFootprint();
@@ -174,17 +174,19 @@ public final class PinTable {
                 }
             }
         }
+        long limitBytes = memory.getLimitBytes();
         long byteCount = 0;
         int keptCount = 0;
         for (Pin pin : pinsById.reversed().values()) {
             for (RangeVersion version : pin.versions.values()) {
                 byteCount += footprint.addVersion(version);
             }
-            if (byteCount > heapLimitBytes) {
+            if (byteCount > limitBytes) {
                 break;
             }
             keptCount++;
         }
+        memory.setUsedBytes(Math.min(byteCount, limitBytes));
         while (pinsById.size() > Math.max(1, keptCount)) {
             releasePin(pinsById.firstEntry().getKey());
         }

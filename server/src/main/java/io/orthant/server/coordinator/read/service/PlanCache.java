@@ -2,8 +2,10 @@ package io.orthant.server.coordinator.read.service;
 
 import io.orthant.bitmap.evaluation.Plan;
 import io.orthant.server.coordinator.read.protocol.Job;
+import io.orthant.server.runtime.MemoryPool;
+import io.orthant.server.runtime.MemoryPools;
+import io.orthant.server.runtime.MemoryUse;
 import java.util.LinkedHashMap;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import org.jspecify.annotations.Nullable;
 
@@ -18,9 +20,6 @@ final class PlanCache {
     /** Keeps the recent jobs within a few MB (I8). */
     private static final int MAX_RECENT_TEXT_LENGTH = 1_024;
 
-    /** Of the repeated counts, and likewise of what unfinished frames keep. With 2 GiB, that is about 30,000 audiences. */
-    private static final int HEAP_DIVISOR = 16;
-
     /** A repeated count without its plans and text. */
     private static final int ENTRY_BYTES = 400;
 
@@ -29,22 +28,21 @@ final class PlanCache {
     /** From the least to the most recently used. The lock of this object guards it and its size. */
     private final LinkedHashMap<Job, CompiledJob> repeatedJobs = new LinkedHashMap<>(16, 0.75f, true);
 
-    private long repeatedBytes;
-    private final long maxRepeatedBytes;
-    private final AtomicLong freeFrameBytes;
+    private final MemoryPool repeatedMemory;
+    private final MemoryPool frameMemory;
 
-    PlanCache(long heapBytes) {
-        maxRepeatedBytes = heapBytes / HEAP_DIVISOR;
-        freeFrameBytes = new AtomicLong(heapBytes / HEAP_DIVISOR);
+    PlanCache(MemoryPools memory) {
+        repeatedMemory = memory.getPool(MemoryUse.REPEATED_PLANS);
+        frameMemory = memory.getPool(MemoryUse.FRAME_PLANS);
     }
 
     /** Returns whether a frame may keep plans of {@code byteCount} until it calls {@link #releaseBytes}. */
     boolean tryReserveBytes(long byteCount) {
-        return freeFrameBytes.getAndUpdate(free -> free >= byteCount ? free - byteCount : free) >= byteCount;
+        return frameMemory.tryReserve(byteCount);
     }
 
     void releaseBytes(long byteCount) {
-        freeFrameBytes.addAndGet(byteCount);
+        frameMemory.addBytes(-byteCount);
     }
 
     CompiledJob compileJob(Job job) {
@@ -77,10 +75,15 @@ final class PlanCache {
 
     private synchronized void addRepeatedJob(CompiledJob entry) {
         if (repeatedJobs.putIfAbsent(entry.job(), entry) == null) {
-            repeatedBytes += computeBytes(entry);
+            repeatedMemory.addBytes(computeBytes(entry));
         }
-        while (repeatedBytes > maxRepeatedBytes) {
-            repeatedBytes -= computeBytes(repeatedJobs.pollFirstEntry().getValue());
+        evictRepeatedJobs();
+    }
+
+    /** The limit falls when requests need the memory. */
+    synchronized void evictRepeatedJobs() {
+        while (repeatedMemory.isOverLimit()) {
+            repeatedMemory.addBytes(-computeBytes(repeatedJobs.pollFirstEntry().getValue()));
         }
     }
 

@@ -14,6 +14,8 @@ import io.orthant.server.replica.range.ViewLease;
 import io.orthant.server.replica.tags.TagChange;
 import io.orthant.server.replica.tags.TagOperationRegistry;
 import io.orthant.server.runtime.Environment;
+import io.orthant.server.runtime.MemoryPool;
+import io.orthant.server.runtime.MemoryUse;
 import io.orthant.server.runtime.Workers;
 import io.orthant.server.transport.Transport;
 import java.util.ArrayDeque;
@@ -39,7 +41,6 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ReplacedVersions {
     private static final long CHECK_PERIOD_NANOS = TimeUnit.SECONDS.toNanos(1);
-    private static final int HEAP_DIVISOR = 16;
 
     /** Bounds the scan of a lookup, which holds the monitor. */
     private static final int MAX_VERSION_COUNT = 4_096;
@@ -88,7 +89,7 @@ public final class ReplacedVersions {
 
     private final Environment environment;
     private final LocalReplicas replicas;
-    private final long maxBytes;
+    private final MemoryPool memory;
 
     /** The oldest first. */
     private final Map<Long, Reader> readersById = new LinkedHashMap<>();
@@ -97,17 +98,16 @@ public final class ReplacedVersions {
     private final Deque<Version> versions = new ArrayDeque<>();
 
     private long readerBytes;
-    private long totalBytes;
 
     public ReplacedVersions(Environment environment, LocalReplicas replicas) {
         this.environment = environment;
         this.replicas = replicas;
-        maxBytes = environment.heapBytes() / HEAP_DIVISOR;
+        memory = environment.getPool(MemoryUse.REPLACED_VERSIONS);
     }
 
     /** Only the event loop may call it. */
     public void start(Transport transport) {
-        environment.metrics().gauge("orthant.read.replaced.bytes", this, ReplacedVersions::getTotalBytes);
+        environment.metrics().gauge("orthant.read.replaced.bytes", memory, MemoryPool::getUsedBytes);
         transport.register(Message.KeepVersions.class, (_, message) -> addReader(message));
         transport.register(Message.ReleaseVersions.class, (_, message) -> removeReader(message.readerId()));
         replicas.getReplicas().forEach(this::observeReplica);
@@ -208,19 +208,19 @@ public final class ReplacedVersions {
 
     /** A reader most likely needs a recent version, so the oldest make room. */
     private synchronized void addVersion(Version added) {
-        if (added.byteCount > maxBytes) {
+        if (added.byteCount > memory.getLimitBytes()) {
             added.view.data().release();
             return;
         }
         versions.add(added);
-        totalBytes += added.byteCount;
+        memory.addBytes(added.byteCount);
         if (isOverLimit()) {
             releaseVersions(_ -> isOverLimit());
         }
     }
 
     private boolean isOverLimit() {
-        return totalBytes > maxBytes || versions.size() > MAX_VERSION_COUNT;
+        return memory.isOverLimit() || versions.size() > MAX_VERSION_COUNT;
     }
 
     private synchronized void addReader(Message.KeepVersions message) {
@@ -258,7 +258,8 @@ public final class ReplacedVersions {
             return;
         }
         long oldestStartNanos = readersById.values().iterator().next().startNanos;
-        releaseVersions(version -> version.keptNanos - oldestStartNanos < 0
+        releaseVersions(version -> isOverLimit()
+                || version.keptNanos - oldestStartNanos < 0
                 || !version.replica.equals(
                         replicas.findReplica(version.view.descriptor().getRangeId())));
     }
@@ -269,17 +270,13 @@ public final class ReplacedVersions {
             Version version = iterator.next();
             if (filter.test(version)) {
                 iterator.remove();
-                totalBytes -= version.byteCount;
+                memory.addBytes(-version.byteCount);
                 released.add(version.view.data());
             }
         }
         if (!released.isEmpty()) {
             environment.workers().execute(Workers.Priority.WRITE, () -> released.forEach(RangeVersion::release));
         }
-    }
-
-    private synchronized long getTotalBytes() {
-        return totalBytes;
     }
 
     private long getNanoTime() {

@@ -4,6 +4,7 @@ import io.orthant.bitmap.memory.MemoryUnavailableException;
 import io.orthant.server.coordinator.read.protocol.Job;
 import io.orthant.server.runtime.Environment;
 import io.orthant.server.runtime.EventLoop;
+import io.orthant.server.runtime.MemoryUse;
 import io.orthant.server.runtime.TaskMemory;
 import java.util.List;
 
@@ -18,9 +19,9 @@ public final class ResultMemory {
     private final EventLoop loop;
     private final TaskMemory memory;
 
-    public ResultMemory(Environment environment) {
+    public ResultMemory(Environment environment, MemoryUse use) {
         loop = environment.loop();
-        memory = new TaskMemory(environment.heapBytes());
+        memory = new TaskMemory(environment.getPool(use));
     }
 
     /** Returns a lease, not yet acquired, for the values of {@code jobs} on {@code rangeCount} ranges. */
@@ -29,7 +30,11 @@ public final class ResultMemory {
         for (Job job : jobs) {
             valueCount += job.getValueCount();
         }
-        return new Lease(memory.createReservation(clientId), valueCount * rangeCount * Long.BYTES);
+        return createLease(clientId, valueCount * rangeCount * Long.BYTES);
+    }
+
+    public Lease createLease(long clientId, long byteCount) {
+        return new Lease(memory.createReservation(clientId), byteCount);
     }
 
     public final class Lease {
@@ -41,9 +46,14 @@ public final class ResultMemory {
             this.byteCount = byteCount;
         }
 
-        /** Returns whether the lease is acquired. It may be called once. */
+        /** Returns whether the result is so small that it needs no lease. */
+        public boolean isExempt() {
+            return byteCount <= EXEMPT_BYTES;
+        }
+
+        /** Returns whether the lease is acquired. It may be called again only after {@link #release}. */
         public boolean tryAcquire() {
-            if (byteCount <= EXEMPT_BYTES) {
+            if (isExempt()) {
                 return true;
             }
             try {

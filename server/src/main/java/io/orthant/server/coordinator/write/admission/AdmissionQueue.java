@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.SequencedSet;
 import java.util.function.Consumer;
 import java.util.function.IntSupplier;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -152,7 +153,7 @@ final class AdmissionQueue {
 
     private final EventLoop loop;
     private final IntSupplier minWindowCount;
-    private final long maxBlockedCost;
+    private final LongSupplier maxBlockedCost;
     private final Tickets waiting = new Tickets();
     private final Tickets blocked = new Tickets();
     private final Tickets running = new Tickets();
@@ -180,7 +181,7 @@ final class AdmissionQueue {
      * @param minWindowCount the number of requests that may always run, and that may be late in a range
      * @param maxBlockedCost keeps the blocked requests from taking all memory from the others
      */
-    AdmissionQueue(EventLoop loop, IntSupplier minWindowCount, long maxBlockedCost) {
+    AdmissionQueue(EventLoop loop, IntSupplier minWindowCount, LongSupplier maxBlockedCost) {
         this.loop = loop;
         this.minWindowCount = minWindowCount;
         this.maxBlockedCost = maxBlockedCost;
@@ -304,7 +305,7 @@ final class AdmissionQueue {
     }
 
     private void blockTicket(Ticket ticket) {
-        if (isOverloaded(blocked) || blocked.cost > maxBlockedCost) {
+        if (isOverloaded(blocked) || blocked.cost > maxBlockedCost.getAsLong()) {
             refuseExcess(ticket, blocked);
         } else {
             ticket.moveTo(blocked);

@@ -16,6 +16,7 @@ import io.orthant.server.coordinator.write.protocol.WriteMessages.PermitRequest;
 import io.orthant.server.placement.cluster.ClusterView;
 import io.orthant.server.runtime.Environment;
 import io.orthant.server.runtime.EventLoop;
+import io.orthant.server.runtime.MemoryUse;
 import io.orthant.server.runtime.Workers;
 import io.orthant.server.transport.Transport;
 import io.orthant.server.transport.Transport.Lane;
@@ -40,9 +41,6 @@ public final class UpdateAdmission {
 
     /** The sum of the minimum windows of all entry nodes, of which each has 2 to 8. */
     private static final int MIN_TOTAL_WINDOW_COUNT = 24;
-
-    /** Half of the {@link WriteBudget}. */
-    private static final int BLOCKED_HEAP_DIVISOR = 16;
 
     /** The arbiter is otherwise idle, and an entry node that gives up on it admits without knowing the load. */
     private static final long ARBITER_SILENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
@@ -91,8 +89,8 @@ public final class UpdateAdmission {
                 loop,
                 () -> Math.clamp(
                         MIN_TOTAL_WINDOW_COUNT / Math.max(1, view.getNodes().size()), 2, 8),
-                environment.heapBytes() / BLOCKED_HEAP_DIVISOR);
-        sharedQueue = new AdmissionQueue(loop, () -> MIN_SHARED_WINDOW_COUNT, Long.MAX_VALUE);
+                () -> environment.getPool(MemoryUse.WRITES).getLimitBytes() / 2);
+        sharedQueue = new AdmissionQueue(loop, () -> MIN_SHARED_WINDOW_COUNT, () -> Long.MAX_VALUE);
     }
 
     public void start() {

@@ -1,5 +1,6 @@
 package io.orthant.server.coordinator.write.dispatch;
 
+import io.orthant.server.runtime.MemoryPool;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -7,45 +8,39 @@ import org.jspecify.annotations.Nullable;
  * as large as their batch. Any thread may call it.
  */
 final class CutBudget {
-    private static final int HEAP_DIVISOR = 16;
 
     /** The first {@code pieceCount} pieces may be cut. The caller releases {@code byteCount}. */
     record Reservation(int pieceCount, long byteCount) {}
 
-    private final long limitBytes;
-    private long reservedBytes;
+    private final MemoryPool pool;
 
-    CutBudget(long heapBytes) {
-        limitBytes = heapBytes / HEAP_DIVISOR;
+    CutBudget(MemoryPool pool) {
+        this.pool = pool;
     }
 
     /** Always grants a little more than {@code batchBytes}, which {@code WriteBudget} has charged, and so at least one piece. */
     synchronized Reservation reservePieces(long[] pieceBytes, int batchBytes) {
-        long allowedBytes = Math.max(batchBytes + batchBytes / 4L, limitBytes - reservedBytes);
+        long allowedBytes = Math.max(batchBytes + batchBytes / 4L, pool.getFreeBytes());
         int pieceCount = 1;
         long byteCount = pieceBytes[0];
         while (pieceCount < pieceBytes.length && byteCount + pieceBytes[pieceCount] <= allowedBytes) {
             byteCount += pieceBytes[pieceCount++];
         }
-        reservedBytes += byteCount;
+        pool.addBytes(byteCount);
         return new Reservation(pieceCount, byteCount);
     }
 
     /** Reserves for the worst case, in which each piece is as large as the batch. That saves measuring them. Returns null if it does not fit. */
     synchronized @Nullable Reservation tryReserveCopies(int pieceCount, int batchBytes) {
         long byteCount = (long) pieceCount * batchBytes;
-        if (byteCount > limitBytes - reservedBytes) {
-            return null;
-        }
-        reservedBytes += byteCount;
-        return new Reservation(pieceCount, byteCount);
+        return pool.tryReserve(byteCount) ? new Reservation(pieceCount, byteCount) : null;
     }
 
-    synchronized void chargeBytes(long byteCount) {
-        reservedBytes += byteCount;
+    void chargeBytes(long byteCount) {
+        pool.addBytes(byteCount);
     }
 
-    synchronized void releaseBytes(long byteCount) {
-        reservedBytes -= byteCount;
+    void releaseBytes(long byteCount) {
+        pool.addBytes(-byteCount);
     }
 }

@@ -24,6 +24,7 @@ import io.orthant.server.replica.range.Write;
 import io.orthant.server.rpc.Backoff;
 import io.orthant.server.runtime.Environment;
 import io.orthant.server.runtime.EventLoop;
+import io.orthant.server.runtime.MemoryUse;
 import io.orthant.server.runtime.Workers;
 import io.orthant.server.trace.StageTimes;
 import io.orthant.server.trace.Trace;
@@ -93,7 +94,7 @@ public final class WriteDispatcher {
         this.view = view;
         this.peers = peers;
         this.relays = relays;
-        cutBudget = new CutBudget(environment.heapBytes());
+        cutBudget = new CutBudget(environment.getPool(MemoryUse.WRITE_PARTS));
         locator = new LeaderLocator(environment, transport, view, peers);
         Workers workers = environment.workers();
         leaderSender =

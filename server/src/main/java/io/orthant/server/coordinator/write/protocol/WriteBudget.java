@@ -2,7 +2,7 @@ package io.orthant.server.coordinator.write.protocol;
 
 import io.orthant.server.replica.range.Operation;
 import io.orthant.server.replica.tags.TagStep;
-import java.util.concurrent.atomic.AtomicLong;
+import io.orthant.server.runtime.MemoryPool;
 
 /** Bounds the memory of the requests that a node coordinates. Any thread may call it. */
 public final class WriteBudget {
@@ -15,14 +15,10 @@ public final class WriteBudget {
     /** A relay gets a request as one part per range. */
     private static final int PART_OVERHEAD_BYTES = 1 << 10;
 
-    /** A request occupies about twice its size, whole and in parts, so requests may fill a quarter of the heap. */
-    private static final int HEAP_DIVISOR = 8;
+    private final MemoryPool pool;
 
-    private final AtomicLong reservedBytes = new AtomicLong();
-    private final long limitBytes;
-
-    public WriteBudget(long heapBytes) {
-        limitBytes = heapBytes / HEAP_DIVISOR;
+    public WriteBudget(MemoryPool pool) {
+        this.pool = pool;
     }
 
     public static int getByteCount(Operation operation) {
@@ -48,7 +44,9 @@ public final class WriteBudget {
 
     /** Bulk requests leave half of the budget to small ones. A request above the limit is admitted once load is low. */
     public boolean tryReserve(long charge) {
-        long before = reservedBytes.getAndAdd(charge);
+        pool.addBytes(charge);
+        long before = pool.getUsedBytes() - charge;
+        long limitBytes = pool.getLimitBytes();
         boolean isBulk = charge > BULK_BYTES + REQUEST_OVERHEAD_BYTES;
         if (charge == 0 || before < limitBytes / 8 || before + charge <= (isBulk ? limitBytes / 2 : limitBytes)) {
             return true;
@@ -58,10 +56,10 @@ public final class WriteBudget {
     }
 
     public void release(long charge) {
-        reservedBytes.addAndGet(-charge);
+        pool.addBytes(-charge);
     }
 
     public long getReservedBytes() {
-        return reservedBytes.get();
+        return pool.getUsedBytes();
     }
 }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.orthant.bitmap.storage.UnreadableTagException;
+import io.orthant.server.runtime.MemoryPool;
 import io.orthant.server.runtime.TaskMemory;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -15,7 +16,7 @@ class EvaluationTaskTest {
     private final List<String> events = new ArrayList<>();
     private boolean isCancelled;
     private Runnable secondStep = () -> events.add("second");
-    private final TaskMemory memory = new TaskMemory(128 << 20);
+    private final TaskMemory memory = new TaskMemory(MemoryPool.ofFixedLimit(16 << 20));
 
     private final EvaluationTask task = new EvaluationTask(new SimpleMeterRegistry(), memory.createReservation(1)) {
         @Override

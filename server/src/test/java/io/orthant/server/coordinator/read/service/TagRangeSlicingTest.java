@@ -23,6 +23,8 @@ import io.orthant.server.replica.range.ReadView;
 import io.orthant.server.replica.streams.StreamTable;
 import io.orthant.server.replica.tags.TagOperationRegistry;
 import io.orthant.server.replica.tags.TagVersions;
+import io.orthant.server.runtime.MemoryPool;
+import io.orthant.server.runtime.MemoryPools;
 import io.orthant.server.runtime.TaskMemory;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -77,7 +79,7 @@ class TagRangeSlicingTest {
                 List.of(new Job(new Computation.CheckTags(List.of(EXPRESSION), null), OPERAND_COUNT)),
                 IdInterval.ALL,
                 new JobCosts(CostClass.NARROW, 1),
-                new PlanCache(0),
+                new PlanCache(new MemoryPools(0)),
                 _ -> {
                     throw new AssertionError("a check has no count");
                 });
@@ -95,7 +97,9 @@ class TagRangeSlicingTest {
                 0);
         List<Evaluation> evaluations = new ArrayList<>();
         EvaluationTask task =
-                new EvaluationTask(new SimpleMeterRegistry(), new TaskMemory(128 << 20).createReservation(1)) {
+                new EvaluationTask(
+                        new SimpleMeterRegistry(),
+                        new TaskMemory(MemoryPool.ofFixedLimit(16 << 20)).createReservation(1)) {
                     @Override
                     void startTask() {}
 
