@@ -154,6 +154,13 @@ public final class IdSet {
             return this;
         }
 
+        /** Like {@link #reset} with the same array, which saves the collector's barrier. */
+        Cursor seek(int offset, int end) {
+            this.position = offset;
+            this.end = end;
+            return this;
+        }
+
         /** Advances to the next chunk and returns whether there is one. */
         public boolean next() {
             if (position >= end) {
@@ -307,8 +314,13 @@ public final class IdSet {
         }
 
         long readVarint() {
-            long value = 0;
-            for (int shift = 0; ; shift += 7) {
+            long value = bytes[position++];
+            return value >= 0 ? value : readVarintRest(value & 0x7F);
+        }
+
+        private long readVarintRest(long lowBits) {
+            long value = lowBits;
+            for (int shift = 7; ; shift += 7) {
                 byte next = bytes[position++];
                 value |= (next & 0x7FL) << shift;
                 if (next >= 0) {

@@ -250,7 +250,9 @@ public final class UpdateBatch {
             IdSet.Cursor ids = update.getIds();
             boolean hasChunk = ids.next();
             if (!hasChunk) {
-                int partCount = update.kind.affectsEveryRange() ? firstIds.length : update.kind.addsMembers() ? 1 : 0;
+                int partCount = update.getKind().affectsEveryRange()
+                        ? firstIds.length
+                        : update.getKind().addsMembers() ? 1 : 0;
                 for (int index = 0; index < partCount; index++) {
                     sink.acceptUpdate(index, update, 0, 0, 0, 0);
                 }
@@ -287,8 +289,7 @@ public final class UpdateBatch {
     public static final class Cursor {
         private final byte[] bytes;
         private final IdSet.Cursor ids = new IdSet.Cursor();
-        private Kind kind = Kind.ADD;
-        private int offset;
+        private int offset = HEADER_BYTES;
         private int tagOffset;
         private int tagLength;
         private int idsOffset;
@@ -298,6 +299,7 @@ public final class UpdateBatch {
 
         private Cursor(byte[] bytes) {
             this.bytes = bytes;
+            ids.reset(bytes, 0, 0);
         }
 
         /** Returns an independent cursor whose next update is this one's current update. */
@@ -313,18 +315,15 @@ public final class UpdateBatch {
                 return false;
             }
             offset = end;
-            kind = KINDS[bytes[offset]];
-            tagLength = (int) ids.reset(bytes, offset + 1, bytes.length).readVarint();
+            tagLength = (int) ids.seek(offset + 1, bytes.length).readVarint();
             tagOffset = ids.getPosition();
-            int idsLength =
-                    (int) ids.reset(bytes, tagOffset + tagLength, bytes.length).readVarint();
+            int idsLength = (int) ids.seek(tagOffset + tagLength, bytes.length).readVarint();
             idsOffset = ids.getPosition();
             idsEnd = idsOffset + idsLength;
             argumentOffset = idsEnd;
             end = idsEnd;
-            if (kind.hasArgument()) {
-                int argumentLength =
-                        (int) ids.reset(bytes, idsEnd, bytes.length).readVarint();
+            if (getKind().hasArgument()) {
+                int argumentLength = (int) ids.seek(idsEnd, bytes.length).readVarint();
                 argumentOffset = ids.getPosition();
                 end = argumentOffset + argumentLength;
             }
@@ -332,7 +331,7 @@ public final class UpdateBatch {
         }
 
         public Kind getKind() {
-            return kind;
+            return KINDS[bytes[offset]];
         }
 
         public String getTag() {
@@ -350,7 +349,7 @@ public final class UpdateBatch {
 
         /** Returns a shared cursor, rewound to before the update's first chunk and valid until {@link #next()}. */
         public IdSet.Cursor getIds() {
-            return ids.reset(bytes, idsOffset, idsEnd);
+            return ids.seek(idsOffset, idsEnd);
         }
 
         /** Returns the millionths of the ID that has {@code rank} others before it, in a kind that {@link Kind#hasValues}. */
@@ -360,7 +359,7 @@ public final class UpdateBatch {
 
         /** Returns the bytes of the name that are the prefix, in a kind that {@link Kind#hasPrefix}. */
         public int getPrefixLength() {
-            return kind == Kind.ASSIGN ? Byte.toUnsignedInt(bytes[argumentOffset]) + 1 : tagLength;
+            return getKind() == Kind.ASSIGN ? Byte.toUnsignedInt(bytes[argumentOffset]) + 1 : tagLength;
         }
 
         public String getPrefix() {
@@ -368,10 +367,10 @@ public final class UpdateBatch {
         }
 
         private boolean hasValidArgument(long idCount) {
-            if (kind.hasValues()) {
+            if (getKind().hasValues()) {
                 return PackedValues.isValid(bytes, argumentOffset, end - argumentOffset, idCount);
             }
-            return switch (kind) {
+            return switch (getKind()) {
                 case ASSIGN -> end == argumentOffset + 1 && getPrefixLength() <= tagLength;
                 case UNASSIGN -> tagLength > 0;
                 default -> true;
@@ -380,7 +379,7 @@ public final class UpdateBatch {
 
         /** Returns an upper bound of the bytes of the argument for {@code idCount} of the IDs. */
         private long measureArgument(long idCount) {
-            return kind.hasValues()
+            return getKind().hasValues()
                     ? argumentOffset - idsEnd + PackedValues.measureValues(bytes, argumentOffset, idCount)
                     : end - idsEnd;
         }
@@ -469,15 +468,15 @@ public final class UpdateBatch {
             for (IdSet.Cursor chunk = update.getIds(); chunk.next(); ) {
                 idCount += chunk.getCardinality();
             }
-            hasIncrements |= update.kind == Kind.INCREMENT;
+            hasIncrements |= update.getKind() == Kind.INCREMENT;
             copyUpdate(update, update.idsOffset, update.idsEnd, 0, idCount);
             return this;
         }
 
         /** Appends {@code update}, which has no values, with other IDs, and resets {@code ids}. */
         public Builder appendWithIds(Cursor update, IdSet.Builder ids) {
-            if (update.kind.hasValues()) {
-                throw new IllegalArgumentException("kind " + update.kind + " needs a value for each ID");
+            if (update.getKind().hasValues()) {
+                throw new IllegalArgumentException("kind " + update.getKind() + " needs a value for each ID");
             }
             ByteSink blocks = ids.finishBlocks();
             copyKindAndTag(update);
@@ -529,7 +528,7 @@ public final class UpdateBatch {
             } else {
                 copyKindAndTag(update);
                 writeIds(update.bytes, idsOffset, idsEnd - idsOffset, idCount);
-                if (update.kind.hasValues()) {
+                if (update.getKind().hasValues()) {
                     PackedValues.copyValues(sink, update.bytes, update.argumentOffset, (int) firstRank, (int) idCount);
                 } else {
                     copyArgument(update);

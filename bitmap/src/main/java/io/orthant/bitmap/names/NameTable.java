@@ -3,6 +3,7 @@ package io.orthant.bitmap.names;
 import io.orthant.bitmap.expression.TagNames;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntPredicate;
@@ -14,6 +15,8 @@ final class NameTable {
     private static final int MAX_NAME_COUNT = 1 << 27;
 
     private static final VarHandle BUCKETS = MethodHandles.arrayElementVarHandle(long[].class);
+    private static final VarHandle WORDS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+    private static final long HASH_FACTOR = 0x9E3779B97F4A7C15L;
     private static final AtomicInteger LAST_EPOCH = new AtomicInteger();
 
     /** Differs from that of every other table in the process, and is never 0. */
@@ -34,13 +37,26 @@ final class NameTable {
     private volatile int nameCount;
     private int lowestFreeId;
 
-    /** 64-bit FNV-1a, then one multiplication so that the last byte reaches every bit. */
+    /** Mixes in eight bytes at a time. Each step folds the high half down, so that every byte reaches every bit. */
     static int computeHash(byte[] bytes, int offset, int length) {
-        long hash = 0xCBF29CE484222325L;
-        for (int index = offset; index < offset + length; index++) {
-            hash = (hash ^ Byte.toUnsignedInt(bytes[index])) * 0x100000001B3L;
+        long hash = length;
+        for (int index = 0; index < length; index += Long.BYTES) {
+            hash = (hash * HASH_FACTOR ^ readWord(bytes, offset + index, length - index)) * HASH_FACTOR;
+            hash ^= hash >>> Integer.SIZE;
         }
-        return (int) (((hash ^ hash >>> 32) * 0x9E3779B97F4A7C15L) >>> 32);
+        return (int) (hash * HASH_FACTOR >>> Integer.SIZE);
+    }
+
+    /** Returns up to eight of the {@code length} bytes at {@code offset}, as a little-endian number. */
+    private static long readWord(byte[] bytes, int offset, int length) {
+        if (offset + Long.BYTES <= bytes.length) {
+            return (long) WORDS.get(bytes, offset) & -1L >>> Byte.SIZE * Math.max(0, Long.BYTES - length);
+        }
+        long word = 0;
+        for (int index = 0; index < length; index++) {
+            word |= Byte.toUnsignedLong(bytes[offset + index]) << Byte.SIZE * index;
+        }
+        return word;
     }
 
     int getNameCount() {

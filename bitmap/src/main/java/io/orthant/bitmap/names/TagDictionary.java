@@ -40,7 +40,7 @@ public final class TagDictionary {
     private static final int MAX_UNSORTED_COUNT = 256;
 
     /** The lookups whose cache misses overlap. */
-    private static final int PREFETCH_COUNT = 32;
+    private static final int PREFETCH_COUNT = 128;
 
     private final AtomicInteger referencedCount = new AtomicInteger();
     private final AtomicLong referencedBytes = new AtomicLong();

@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class ApplyRun implements AutoCloseable {
     /** The names whose cache misses overlap. */
-    private static final int PREFETCH_COUNT = 32;
+    private static final int PREFETCH_COUNT = 128;
 
     /** A larger batch belongs to a load. */
     private static final int MAX_STREAMED_PAIR_COUNT = 1 << 15;

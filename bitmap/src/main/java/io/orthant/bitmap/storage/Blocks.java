@@ -41,9 +41,6 @@ final class Blocks {
     /** The bytes to add to an allocation so that it contains an extent that starts at a cache line. */
     static final int ALIGNMENT_BYTES = CACHE_LINE_BYTES - 16;
 
-    /** A search in a list first tries this many values on each side of {@link #estimateIndex}, which lie in two cache lines. */
-    static final int SEARCH_RADIUS = 16;
-
     private static final int ADDRESS_BITS = 48;
     private static final int ENCODING_BITS = 4;
     private static final int ENCODING_MASK = (1 << ENCODING_BITS) - 1;
@@ -163,9 +160,16 @@ final class Blocks {
         return Memory.getInt(getEndsAddress(handle), tile);
     }
 
-    /** Returns the index that {@code row} would have among the values {@code [start, end)} of its tile if they were evenly spread. */
-    static int estimateIndex(int start, int end, int row) {
-        return start + (int) (((long) (end - start) * (char) row) >>> TILE_BITS);
+    /** Returns the address of a list's first 16-bit value. */
+    static long getValuesAddress(long handle) {
+        return toAddress(handle) + ((getEncoding(handle) == LIST ? 1L : 3L) * getTileCount(handle) + 1) * Integer.BYTES;
+    }
+
+    /** Returns an index among the values {@code [start, end)} of a tile that is about two standard deviations before that of {@code row}. */
+    static int estimateLowerBound(int start, int end, int row) {
+        int length = end - start;
+        int margin = 1 << ((Integer.SIZE - Integer.numberOfLeadingZeros(length)) >>> 1);
+        return start + Math.max(0, (int) (((long) length * (char) row) >>> TILE_BITS) - margin - 1);
     }
 
     /** Returns the index of the value, row or run that holds {@code row}, or the complement of its insertion point. */
@@ -178,13 +182,10 @@ final class Blocks {
     /** Like {@link #findRow}, for {@code count} elements of {@code stride} 32-bit rows each. */
     static int searchRows(long address, int count, int stride, int row) {
         int low = 0;
-        for (int high = count; low < high; ) {
-            int middle = (low + high) >>> 1;
-            if (Memory.getInt(address, middle * stride + stride - 1) < row) {
-                low = middle + 1;
-            } else {
-                high = middle;
-            }
+        // Scattered rows would mispredict a branch per step.
+        for (int length = count; length > 0; length >>>= 1) {
+            int half = length >>> 1;
+            low += (length - half) & ((Memory.getInt(address, (low + half) * stride + stride - 1) - row) >> 31);
         }
         return low < count && Memory.getInt(address, low * stride) <= row ? low : ~low;
     }
@@ -219,21 +220,20 @@ final class Blocks {
         if (tile >= getTileCount(handle)) {
             return ~getCount(handle);
         }
-        long values = getElementAddress(handle, 0);
+        long values = getValuesAddress(handle);
         int base = getInt(handle, tile);
         int length = getListEnd(handle, tile) - base;
         if (length == 0) {
             return ~base;
         }
         int value = (char) row;
-        if (length > 2 * SEARCH_RADIUS) {
-            int low = Math.clamp(
-                    estimateIndex(base, base + length, row) - SEARCH_RADIUS, base, base + length - 2 * SEARCH_RADIUS);
-            if (Memory.getChar(values + (long) low * Character.BYTES) <= value
-                    && value <= Memory.getChar(values + (low + 2L * SEARCH_RADIUS - 1) * Character.BYTES)) {
-                base = low;
-                length = 2 * SEARCH_RADIUS;
-            }
+        // An edit moves the values after its own, so only those before it are worth skipping.
+        int low = estimateLowerBound(base, base + length, row);
+        if (Memory.getChar(values + (long) low * Character.BYTES) <= value) {
+            length -= low - base;
+            base = low;
+        } else {
+            length = Math.max(1, low - base);
         }
         // Scattered rows would mispredict a branch per step.
         for (; length > 1; length -= length >>> 1) {

@@ -28,30 +28,31 @@ final class GappedLists {
         return (3L * tileCount + 1) * Integer.BYTES;
     }
 
-    /** Adds a row that the list lacks. {@code handle} may be that of a packed list. */
-    static long insertRow(NativeHeap heap, long handle, int row) {
+    /** Adds a row that the list lacks, and whose insertion point is {@code index}. {@code handle} may be that of a packed list. */
+    static long insertRow(NativeHeap heap, long handle, int row, int index) {
         int tile = row >>> TILE_BITS;
-        long list = isWritable(heap, handle) && tile < Blocks.getTileCount(handle) && tryOpenGap(heap, handle, tile)
+        boolean hasTile = tile < Blocks.getTileCount(handle);
+        int movedCount = hasTile ? Blocks.getListEnd(handle, tile) - index : 0;
+        long list = hasTile && isWritable(heap, handle) && tryOpenGap(heap, handle, tile)
                 ? handle
                 : rewriteList(heap, handle, tile);
-        int index = ~Blocks.findRow(list, row);
         int end = Blocks.getListEnd(list, tile);
-        long address = Blocks.getElementAddress(list, index);
-        Native.copy(address + Character.BYTES, address, (long) (end - index) * Character.BYTES);
+        long address = Blocks.getValuesAddress(list) + (long) (end - movedCount) * Character.BYTES;
+        Native.copy(address + Character.BYTES, address, (long) movedCount * Character.BYTES);
         Native.putChar(address, row);
         Blocks.putInt(list, Blocks.getTileCount(list) + tile, end + 1);
         NativeHeap.setLength(Blocks.getBlock(list), Blocks.getCount(list) + 1);
         return list;
     }
 
-    /** Removes a row that the list has. {@code handle} may be that of a packed list. */
-    static long removeRow(NativeHeap heap, long handle, int row) {
-        long list = isWritable(heap, handle) ? handle : rewriteList(heap, handle, -1);
+    /** Removes the row that the list has at {@code index}. {@code handle} may be that of a packed list. */
+    static long removeRow(NativeHeap heap, long handle, int row, int index) {
         int tile = row >>> TILE_BITS;
-        int index = Blocks.findRow(list, row);
+        int movedCount = Blocks.getListEnd(handle, tile) - 1 - index;
+        long list = isWritable(heap, handle) ? handle : rewriteList(heap, handle, -1);
         int end = Blocks.getListEnd(list, tile) - 1;
-        long address = Blocks.getElementAddress(list, index);
-        Native.copy(address, address + Character.BYTES, (long) (end - index) * Character.BYTES);
+        long address = Blocks.getValuesAddress(list) + (long) (end - movedCount) * Character.BYTES;
+        Native.copy(address, address + Character.BYTES, (long) movedCount * Character.BYTES);
         Blocks.putInt(list, Blocks.getTileCount(list) + tile, end);
         NativeHeap.setLength(Blocks.getBlock(list), Blocks.getCount(list) - 1);
         return list;

@@ -52,7 +52,6 @@ final class PageWriter {
     private final NativeHeap heap;
     private final TagEditor editor;
     private final ValueEditor valueEditor;
-    private final EditPrefetcher prefetcher = new EditPrefetcher();
 
     // The open tag, the entry of its writable page, and its slot.
     private int tagId;
@@ -71,6 +70,7 @@ final class PageWriter {
     void applyEdits(SortedEdits sorted, int fromIndex, int toIndex) {
         edits.reserveEdits(toIndex - fromIndex);
         int[] tagIds = sorted.tagIds();
+        EditPrefetcher prefetcher = EditPrefetcher.getForCurrentThread();
         for (int index = fromIndex, prefetchedIndex = fromIndex, tagEndIndex = fromIndex; index < toIndex; ) {
             if (index >= prefetchedIndex) {
                 prefetchedIndex = prefetcher.loadEdits(directory, sorted, index, toIndex);
@@ -281,22 +281,16 @@ final class PageWriter {
 
     /** Makes a tag writable, and creates it if it is absent. */
     private void openTag(int openedId) {
-        if (directory.hasTag(openedId)) {
-            tagId = openedId;
-            entry = directory.provideEntry(tagId);
+        tagId = openedId;
+        entry = directory.provideEntry(tagId);
+        if ((Pages.getMask(entry) >>> tagId & 1) != 0) {
             slot = Pages.locateSlot(entry, tagId);
         } else {
-            createTag(openedId);
+            slot = Pages.insertSlot(heap, entry, tagId);
+            content.names.retainIds(tagId >>> PAGE_BITS, 1L << tagId);
             recordRewrite(EditKind.CREATED);
         }
         Slots.setCheckpointNumber(slot, content.log.getCheckpointNumber());
-    }
-
-    private void createTag(int createdId) {
-        tagId = createdId;
-        entry = directory.provideEntry(tagId);
-        slot = Pages.insertSlot(heap, entry, tagId);
-        content.names.retainIds(tagId >>> PAGE_BITS, 1L << tagId);
     }
 
     private void loadTag() {
@@ -340,10 +334,12 @@ final class PageWriter {
             if (!tryEditInlineRows(handle, row, isAdd)) {
                 return;
             }
-        } else if (Blocks.containsRow(handle, row) != isAdd) {
-            Slots.setHandle(slot, editor.editRow(handle, row, isAdd));
         } else {
-            return;
+            long edited = editor.editRow(handle, row, isAdd);
+            if (edited == TagEditor.UNCHANGED) {
+                return;
+            }
+            Slots.setHandle(slot, edited);
         }
         edits.appendEdit(kind, tagId, row);
         addedPairCount += isAdd ? 1 : -1;

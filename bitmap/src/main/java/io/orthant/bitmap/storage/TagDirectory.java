@@ -7,6 +7,7 @@ import io.orthant.bitmap.memory.NativeHeap;
 import io.orthant.bitmap.names.TagDictionary;
 import io.orthant.bitmap.names.TagSelection;
 import java.util.Arrays;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /**
  * Finds the slots of a range's tags by ID. A <em>leaf</em> is a block with the entries of 64 consecutive {@link Pages}, and holds one
@@ -25,13 +26,27 @@ final class TagDirectory {
     /** 0 for a leaf that never had a tag. */
     private long[] leaves = {};
 
+    /** The number of unreleased directories that may share leaves and pages with each other, including this one. */
+    private final AtomicInteger forkCount;
+
     TagDirectory(NativeHeap heap) {
+        this(heap, new AtomicInteger());
+    }
+
+    private TagDirectory(NativeHeap heap, AtomicInteger forkCount) {
         this.heap = heap;
+        this.forkCount = forkCount;
+        forkCount.incrementAndGet();
+    }
+
+    /** If not, a writer need not load the reference counts of leaves and pages. */
+    boolean mayShare() {
+        return forkCount.get() > 1;
     }
 
     /** Several threads may fork a directory that nobody writes. */
     TagDirectory fork() {
-        TagDirectory copy = new TagDirectory(heap);
+        TagDirectory copy = new TagDirectory(heap, forkCount);
         copy.leaves = leaves.clone();
         for (long leaf : leaves) {
             if (leaf != 0) {
@@ -43,7 +58,7 @@ final class TagDirectory {
 
     /** Returns a directory with only the selected tags, which shares their blocks. */
     TagDirectory forkTags(TagSelection tags) {
-        TagDirectory copy = new TagDirectory(heap);
+        TagDirectory copy = new TagDirectory(heap, forkCount);
         for (int index = tags.getPageCount() - 1; index >= 0; index--) {
             int pageNumber = tags.getPageNumber(index);
             long mask = getPageMask(pageNumber);
@@ -66,6 +81,7 @@ final class TagDirectory {
         for (int leafIndex = 0; leafIndex < leaves.length; leafIndex++) {
             releaseLeaf(leafIndex, leaves[leafIndex]);
         }
+        forkCount.decrementAndGet();
     }
 
     /** Returns a number above that of every page. */
@@ -117,7 +133,7 @@ final class TagDirectory {
         if (leafIndex >= leaves.length) {
             leaves = Arrays.copyOf(leaves, leafIndex + 1);
         }
-        if (leaves[leafIndex] == 0 || heap.isShared(leaves[leafIndex])) {
+        if (leaves[leafIndex] == 0 || (mayShare() && heap.isShared(leaves[leafIndex]))) {
             copyLeaf(leafIndex);
         }
     }
@@ -127,7 +143,7 @@ final class TagDirectory {
         int pageNumber = tagId >>> PAGE_BITS;
         preparePage(pageNumber);
         long entry = locateEntry(leaves[pageNumber >>> LEAF_BITS], pageNumber);
-        if (Pages.getPage(entry) != 0 && heap.isShared(Pages.getPage(entry))) {
+        if (mayShare() && Pages.getPage(entry) != 0 && heap.isShared(Pages.getPage(entry))) {
             Pages.replacePage(heap, pageNumber, entry);
         }
         return entry;

@@ -18,6 +18,9 @@ import io.orthant.bitmap.rows.RowSet;
  * {@link Blocks#EMPTY}. A shared block is copied before the first edit. For one thread at a time.
  */
 final class TagEditor {
+    /** No handle of a block or an inline tag has this value. */
+    static final long UNCHANGED = Blocks.ABSENT;
+
     /** A single edit that would move more values of a packed list gives the list gaps instead. */
     private static final int MAX_MOVED_VALUE_COUNT = 512;
 
@@ -37,33 +40,44 @@ final class TagEditor {
         this.heap = heap;
     }
 
-    /** Adds a row that the block lacks, or removes one that it has. */
+    /** Returns {@link #UNCHANGED}, and leaves the reference to the caller, if the row already is as the edit would make it. */
     long editRow(long handle, int row, boolean isAdd) {
-        int tileCount = isAdd ? (row >>> TILE_BITS) + 1 : 0;
         int encoding = Blocks.getEncoding(handle);
-        if (encoding == RUNS) {
-            return editRuns(handle, row, isAdd);
+        if (encoding == BITSET) {
+            return Blocks.containsRow(handle, row) == isAdd ? UNCHANGED : flipBit(handle, row, isAdd);
         }
-        if (!keepsEncoding(handle, isAdd ? 1 : 0, tileCount)) {
+        int foundIndex = Blocks.findRow(handle, row);
+        if ((foundIndex >= 0) == isAdd) {
+            return UNCHANGED;
+        }
+        int index = Math.max(foundIndex, ~foundIndex);
+        if (encoding == RUNS) {
+            return editRuns(handle, row, index, isAdd);
+        }
+        if (!keepsEncoding(handle, isAdd ? 1 : 0, isAdd ? (row >>> TILE_BITS) + 1 : 0)) {
             return encodeAgain(handle, IdSet.of(row).openCursor(), isAdd);
         }
-        if (encoding == BITSET) {
-            long bitset = prepareBitset(handle, tileCount);
-            long word = Blocks.getAddress(bitset) + (long) (row >>> 6) * Long.BYTES;
-            Memory.putLong(word, Memory.getLong(word) ^ 1L << row);
-            return bitset;
-        }
-        if (encoding != GAPPED_LIST) {
-            int index = Blocks.findRow(handle, row);
+        if (encoding == ROWS || (encoding == LIST && Blocks.getCount(handle) - index <= MAX_MOVED_VALUE_COUNT)) {
             singleRow[0] = row;
-            singleIndex[0] = Math.max(index, ~index);
-            if (encoding == ROWS || Blocks.getCount(handle) - singleIndex[0] <= MAX_MOVED_VALUE_COUNT) {
-                return isAdd
-                        ? insertRows(handle, singleRow, singleIndex, 1)
-                        : removeRows(handle, singleRow, singleIndex, 1);
-            }
+            singleIndex[0] = index;
+            return isAdd
+                    ? insertRows(handle, singleRow, singleIndex, 1)
+                    : removeRows(handle, singleRow, singleIndex, 1);
         }
-        return isAdd ? GappedLists.insertRow(heap, handle, row) : GappedLists.removeRow(heap, handle, row);
+        return isAdd
+                ? GappedLists.insertRow(heap, handle, row, index)
+                : GappedLists.removeRow(heap, handle, row, index);
+    }
+
+    private long flipBit(long handle, int row, boolean isAdd) {
+        int tileCount = (row >>> TILE_BITS) + 1;
+        if (tileCount > Blocks.getTileCount(handle) && !keepsEncoding(handle, 1, tileCount)) {
+            return encodeAgain(handle, IdSet.of(row).openCursor(), isAdd);
+        }
+        long bitset = prepareBitset(handle, tileCount);
+        long word = Blocks.getAddress(bitset) + (long) (row >>> 6) * Long.BYTES;
+        Memory.putLong(word, Memory.getLong(word) ^ 1L << row);
+        return bitset;
     }
 
     /** Adds or removes {@code rowCount} rows that lie in the first {@code tileCount} tiles, whether or not they are members. */
@@ -186,15 +200,14 @@ final class TagEditor {
         return handle;
     }
 
-    private long editRuns(long handle, int row, boolean isAdd) {
+    private long editRuns(long handle, int row, int run, boolean isAdd) {
         int runCount = Blocks.getCount(handle) + 1;
         if (!hasCapacity(handle, runCount)
                 && runCount > BlockCodec.computeMaxRunCount(Blocks.countRows(handle), Blocks.getTileCount(handle))) {
             // Scattered edits have made another encoding better.
             return encodeAgain(handle, IdSet.of(row).openCursor(), isAdd);
         }
-        int run = Blocks.findRow(handle, row);
-        return isAdd ? addToRuns(handle, ~run, row) : removeFromRun(handle, run, row);
+        return isAdd ? addToRuns(handle, run, row) : removeFromRun(handle, run, row);
     }
 
     private long addToRuns(long old, int nextRun, int row) {
