@@ -20,6 +20,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -56,6 +57,8 @@ final class BatchSender {
     private final ImportOptions options;
     private final Deque<Pending> pendingBatches = new ArrayDeque<>();
     private final Set<String> removalTags = new LinkedHashSet<>();
+    private ToLongFunction<CompletableFuture<Long>> batchAwaiter = CompletableFuture::join;
+    private volatile boolean isEvicted;
     private long sentCount;
     private boolean isWholeInOneBatch;
     private boolean hasStartedCommit;
@@ -75,6 +78,11 @@ final class BatchSender {
         this.account = account;
         this.loop = loop;
         this.options = options;
+    }
+
+    /** {@code awaiter} may fail before the batch does, which ends the import. */
+    void setBatchAwaiter(ToLongFunction<CompletableFuture<Long>> awaiter) {
+        batchAwaiter = awaiter;
     }
 
     void sendBatch(ImportBatch batch) {
@@ -146,6 +154,10 @@ final class BatchSender {
         hasStartedCommit = true;
     }
 
+    boolean isEvicted() {
+        return isEvicted;
+    }
+
     boolean hasStartedCommit() {
         return hasStartedCommit;
     }
@@ -184,8 +196,14 @@ final class BatchSender {
     private void awaitOldestBatch() {
         Pending oldest = pendingBatches.removeFirst();
         try {
-            skippedCount += oldest.acknowledgement().join();
+            skippedCount += batchAwaiter.applyAsLong(oldest.acknowledgement());
         } catch (CompletionException e) {
+            if (!oldest.acknowledgement().isCompletedExceptionally()) {
+                // The batches are awaited once the exception has freed the reader.
+                isEvicted = true;
+                pendingBatches.addFirst(oldest);
+                throw OrthantException.from(e);
+            }
             pendingBatches.forEach(pending ->
                     pending.acknowledgement().exceptionally(_ -> null).join());
             pendingBatches.clear();
@@ -216,6 +234,7 @@ final class BatchSender {
                 .thenCompose(_ -> writer.writeBatch(batch.updates(), batchIndex))
                 .exceptionallyCompose(failure -> {
                     if (OrthantException.from(failure).getCode() != ErrorCode.OVERLOADED
+                            || isEvicted
                             || loop.getNanoTime() - deadlineNanos >= 0) {
                         return CompletableFuture.failedFuture(failure);
                     }

@@ -88,6 +88,7 @@ public final class Importer {
         BatchSender sender = new BatchSender(writes, createAccount(options), environment.loop(), options);
         try (ImportAdmission.Upload upload =
                 admission.createUpload(nextImportId.getAndIncrement(), options.clientId())) {
+            sender.setBatchAwaiter(upload::awaitBatch);
             return runImport(upload.awaitAdmission(body, options.write().timeout()), options, tag, sender);
         } catch (IOException e) {
             throw new OrthantException(
@@ -321,6 +322,13 @@ public final class Importer {
 
     /** The coordinator's error speaks of one batch: "nothing was applied" or "the rest is durable" may not hold for all. */
     private static OrthantException translateWriteError(OrthantException error, BatchSender sender) {
+        if (sender.isEvicted()) {
+            return new OrthantException(
+                    error.getCode(),
+                    error.getDetail() + "; " + sender.describeProgress(),
+                    sender.getFailedRanges(List.of()),
+                    error);
+        }
         if (sender.isAtomic()) {
             return error;
         }

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
-import io.orthant.client.OrthantException;
 import io.orthant.server.codec.RecordCodec;
 import io.orthant.server.simulated.SimulatedMachine;
 import io.orthant.server.simulated.Simulation;
@@ -14,16 +13,19 @@ import java.io.InputStream;
 import java.io.SequenceInputStream;
 import java.net.SocketTimeoutException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ImportAdmissionTest {
     private static final byte[] BODY = new byte[3 * BodyFile.BLOCK_BYTES];
 
-    private final SimulatedMachine machine = new Simulation(1, new RecordCodec(List.of())).addMachine("n1");
+    private final Simulation simulation = new Simulation(1, new RecordCodec(List.of()));
+    private final SimulatedMachine machine = simulation.addMachine("n1");
 
     @Test
     void importRunsBesideStalledUploads() throws IOException {
@@ -59,21 +61,62 @@ class ImportAdmissionTest {
     }
 
     @Test
-    @ExpectedToFail(value = "a running import cannot release its heap", withExceptions = OrthantException.class)
     void importRunsBesideStalledUploadsThatFitNoFile() throws IOException {
-        importBesideStalledUploads(512 << 20, 3L << 29, 3);
+        ImportAdmission admission = createAdmission(512 << 20, 3L << 29);
+        CompletableFuture<Integer> end = new CompletableFuture<>();
+        List<CompletableFuture<byte[]>> bodies = new ArrayList<>();
+        for (int uploadId = 0; uploadId < 3; uploadId++) {
+            InputStream stall = new InputStream() {
+                @Override
+                public int read() {
+                    return end.join();
+                }
+            };
+            InputStream body = admission
+                    .createUpload(uploadId, 0)
+                    .awaitAdmission(new SequenceInputStream(new ByteArrayInputStream(BODY), stall), Duration.ZERO);
+            bodies.add(startBlockedCall(body::readAllBytes));
+        }
+        assertThatThrownBy(() -> admitBody(admission, 3, BODY)).hasMessageContaining("overloaded");
+        simulation.runFor(Duration.ofSeconds(3));
+
+        assertThat(admitBody(admission, 4, BODY)).hasBinaryContent(BODY);
+
+        end.complete(-1);
+        assertThat(bodies).allSatisfy(body -> assertThat(body.join()).isEqualTo(BODY));
     }
 
-    /** An import that waits for a stalled range has read its whole body, and its upload is not closed. */
     @Test
-    @ExpectedToFail(value = "an import holds its permit until its batches end", withExceptions = OrthantException.class)
     void importRunsBesideImportsThatWaitForAStalledRange() throws IOException {
         ImportAdmission admission = createAdmission(256 << 20, 3L << 30);
-        for (int uploadId = 0; uploadId < 2; uploadId++) {
-            assertThat(admitBody(admission, uploadId, BODY)).hasBinaryContent(BODY);
+        CompletableFuture<Long> batch = new CompletableFuture<>();
+        List<CompletableFuture<Long>> waits =
+                List.of(startWaitingImport(admission, 0, batch), startWaitingImport(admission, 1, batch));
+        assertThatThrownBy(() -> admitBody(admission, 2, BODY)).hasMessageContaining("overloaded");
+        simulation.runFor(Duration.ofSeconds(3));
+
+        assertThat(admitBody(admission, 3, BODY)).hasBinaryContent(BODY);
+
+        batch.complete(7L);
+        assertThat(waits).allMatch(wait -> wait.join() == 7);
+    }
+
+    @Test
+    void anyNumberOfImportsThatWaitForAStalledRangeLeavesAPermitWithinTheHeap() throws IOException {
+        ImportAdmission admission = createAdmission(256 << 20, 3L << 30);
+        CompletableFuture<Long> batch = new CompletableFuture<>();
+        List<CompletableFuture<Long>> waits = new ArrayList<>();
+        for (int uploadId = 0; uploadId < 10; uploadId++) {
+            waits.add(startWaitingImport(admission, uploadId, batch));
+            simulation.runFor(Duration.ofSeconds(10));
         }
 
-        assertThat(admitBody(admission, 2, BODY)).hasBinaryContent(BODY);
+        assertThat(admitBody(admission, 10, BODY)).hasBinaryContent(BODY);
+
+        batch.complete(7L);
+        assertThat(waits.stream().map(wait -> wait.exceptionally(_ -> 0L).join()))
+                .filteredOn(count -> count == 7)
+                .hasSize(2);
     }
 
     @Test
@@ -113,6 +156,34 @@ class ImportAdmissionTest {
         machine.getDisk().setFreeBytes(laterFreeDiskBytes);
 
         assertThat(admitBody(admission, stalledCount, BODY)).hasBinaryContent(BODY);
+    }
+
+    private static CompletableFuture<Long> startWaitingImport(
+            ImportAdmission admission, long uploadId, CompletableFuture<Long> batch) throws IOException {
+        ImportAdmission.Upload upload = admission.createUpload(uploadId, 1);
+        assertThat(upload.awaitAdmission(new ByteArrayInputStream(BODY), Duration.ZERO))
+                .hasBinaryContent(BODY);
+        return startBlockedCall(() -> {
+            try (upload) {
+                return upload.awaitBatch(batch);
+            }
+        });
+    }
+
+    /** Returns once {@code call} blocks on its own thread. */
+    private static <T> CompletableFuture<T> startBlockedCall(Callable<T> call) {
+        CompletableFuture<T> result = new CompletableFuture<>();
+        Thread thread = Thread.ofPlatform().daemon().start(() -> {
+            try {
+                result.complete(call.call());
+            } catch (Exception e) {
+                result.completeExceptionally(e);
+            }
+        });
+        while (thread.isAlive() && thread.getState() != Thread.State.WAITING) {
+            Thread.onSpinWait();
+        }
+        return result;
     }
 
     private ImportAdmission createAdmission(long heapBytes, long freeDiskBytes) {
