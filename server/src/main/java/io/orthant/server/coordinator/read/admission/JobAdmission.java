@@ -40,7 +40,7 @@ public final class JobAdmission {
         wideMemory = new ResultMemory(environment, MemoryUse.RESULTS);
         largeMemory = new ResultMemory(environment, MemoryUse.LARGE_RESULTS);
         largeResultBytes = (long) Math.clamp(
-                        environment.heapBytes() / 8 >> 20, MIN_LARGE_RESULT_MEBIBYTES, MAX_LARGE_RESULT_MEBIBYTES)
+                        (environment.heapBytes() / 8) >> 20, MIN_LARGE_RESULT_MEBIBYTES, MAX_LARGE_RESULT_MEBIBYTES)
                 << 20;
     }
 
