@@ -14,7 +14,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import org.junit.jupiter.api.Test;
+import java.util.stream.Collectors;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Passes and stored sets serve more counts if a range is evaluated on one of its replicas. */
 class EvaluatorAffinityTest {
@@ -22,15 +24,15 @@ class EvaluatorAffinityTest {
     private static final long RANGE_SIZE = 1 << 20;
     private static final CostModel EQUAL_MACHINES = new CostModel(20_000, 2, 2_000, 300_000, 60_000, 1, 100_000, 1);
 
-    private static final int COUNTS_PER_SECOND = 1_900;
-
-    @Test
-    void busyClusterKeepsEachRangeOnOneReplicaAndSharesItsPasses() {
+    @ParameterizedTest
+    @CsvSource({"300, 1", "1900, 30"})
+    void busyClusterKeepsEachRangeOnOneReplicaAndSharesItsPasses(int countsPerSecond, int minPassSize) {
         ReadCluster cluster = new ReadCluster(1, 3, FanOut.DEFAULT, true, 0);
         Simulation simulation = cluster.simulation;
         cluster.loadOneUserPerRange("a", RANGE_COUNT, RANGE_SIZE, 100L << 20);
         simulation.runFor(Duration.ofSeconds(30));
         simulation.setCostModel(EQUAL_MACHINES);
+        sendCounts(cluster, countsPerSecond);
 
         Map<Long, Map<String, Integer>> jobCountsByRange = new HashMap<>();
         cluster.nodes.forEach(node -> node.process().getTransport().setMessageFilter(message -> {
@@ -44,16 +46,7 @@ class EvaluatorAffinityTest {
             return true;
         }));
 
-        List<CompletableFuture<?>> counts = new ArrayList<>();
-        for (int index = 0; index < 2 * COUNTS_PER_SECOND; index++) {
-            counts.add(cluster.nodes
-                    .get(simulation.getRandom().nextInt(3))
-                    .queries()
-                    .count("a", ReadCluster.EVERYWHERE));
-            simulation.runFor(
-                    Duration.ofNanos((long) (simulation.getRandom().nextExponential() * 1e9 / COUNTS_PER_SECOND)));
-        }
-        counts.forEach(simulation::awaitResult);
+        sendCounts(cluster, countsPerSecond);
 
         double mainShare = jobCountsByRange.values().stream()
                 .mapToDouble(jobCounts -> (double) Collections.max(jobCounts.values())
@@ -62,8 +55,29 @@ class EvaluatorAffinityTest {
                                 .sum())
                 .average()
                 .orElseThrow();
-        assertThat(mainShare).isGreaterThan(0.8);
+        assertThat(mainShare).isGreaterThan(0.9);
+        assertThat(jobCountsByRange.values().stream()
+                        .map(jobCounts -> Collections.max(jobCounts.entrySet(), Map.Entry.comparingByValue())
+                                .getKey())
+                        .collect(Collectors.groupingBy(nodeId -> nodeId, Collectors.counting()))
+                        .values())
+                .hasSize(3)
+                .allSatisfy(rangeCount -> assertThat(rangeCount).isBetween(10L, 11L));
         assertThat(cluster.sumCounter("orthant.read.pass.counts") / cluster.sumCounter("orthant.read.passes"))
-                .isGreaterThan(30);
+                .isGreaterThan(minPassSize);
+    }
+
+    private static void sendCounts(ReadCluster cluster, int countsPerSecond) {
+        Simulation simulation = cluster.simulation;
+        List<CompletableFuture<?>> counts = new ArrayList<>();
+        for (int index = 0; index < 2 * countsPerSecond; index++) {
+            counts.add(cluster.nodes
+                    .get(simulation.getRandom().nextInt(3))
+                    .queries()
+                    .count("a", ReadCluster.EVERYWHERE));
+            simulation.runFor(
+                    Duration.ofNanos((long) (simulation.getRandom().nextExponential() * 1e9 / countsPerSecond)));
+        }
+        counts.forEach(simulation::awaitResult);
     }
 }

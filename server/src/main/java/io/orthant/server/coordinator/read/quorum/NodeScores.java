@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.orthant.raft.Member;
 import io.orthant.server.placement.cluster.Route;
+import io.orthant.server.runtime.DecayingSum;
 import io.orthant.server.runtime.EventLoop;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -38,6 +39,9 @@ final class NodeScores {
 
     /** Several rounds' worth. */
     private static final double LONG_BACKLOG_NANOS = (double) MILLISECONDS.toNanos(30);
+
+    /** Long enough that a steady load does not cross a threshold by chance. */
+    private static final long LOAD_WINDOW_NANOS = MILLISECONDS.toNanos(1_000);
 
     private static final Comparator<Member> BY_NODE_ID = Comparator.comparing(Member::nodeId);
 
@@ -91,6 +95,7 @@ final class NodeScores {
         void recordCost(long costNanos) {
             node.samples.addSample(costNanos, unitCount);
             allSamples.addSample(costNanos, unitCount);
+            recentCostNanos.addValue((double) costNanos, loop.getNanoTime());
         }
 
         /** Removes the work from the node's backlog. Repeated calls have no effect. */
@@ -110,12 +115,14 @@ final class NodeScores {
     private final ToLongFunction<String> penaltyNanos;
     private final Map<String, Node> nodesById = new HashMap<>();
     private final Samples allSamples;
+    private final DecayingSum recentCostNanos;
 
     /** @param penaltyNanos is added to the backlog of a node that should be avoided */
     NodeScores(EventLoop loop, ToLongFunction<String> penaltyNanos) {
         this.loop = loop;
         this.penaltyNanos = penaltyNanos;
         allSamples = new Samples();
+        recentCostNanos = new DecayingSum(LOAD_WINDOW_NANOS, loop.getNanoTime());
     }
 
     Work startWork(String nodeId, int rangeCount, int jobCount) {
@@ -128,8 +135,10 @@ final class NodeScores {
     /**
      * Replaces elements of {@code evaluatorNodeIds} by voters that would finish the route with that index sooner. Nulls stay.
      * Rounds share passes only where they choose the same node, so each range is first offered to one fixed voter.
+     *
+     * @param minGainShare a range moves only if that saves this share of its node's time
      */
-    void spreadRanges(List<Route> routes, @Nullable String[] evaluatorNodeIds, int jobCount) {
+    void spreadRanges(List<Route> routes, @Nullable String[] evaluatorNodeIds, int jobCount, double minGainShare) {
         Map<String, Forecast> forecasts = new HashMap<>();
         Function<String, Forecast> forecastFactory = nodeId -> createForecast(nodeId, jobCount);
         for (String nodeId : evaluatorNodeIds) {
@@ -147,7 +156,7 @@ final class NodeScores {
                 List<Member> voters =
                         routes.get(index).descriptor().configuration().getVoters();
                 Forecast best = source;
-                double limitNanos = source.finishNanos - MIN_GAIN_NANOS;
+                double limitNanos = source.finishNanos - Math.max(MIN_GAIN_NANOS, minGainShare * source.finishNanos);
                 for (Member voter : offersAllVoters ? voters : List.of(selectVoter(voters, source.offerCount++))) {
                     Forecast target = forecasts.computeIfAbsent(voter.nodeId(), forecastFactory);
                     if (target.finishNanos + target.rangeNanos < limitNanos) {
@@ -167,6 +176,14 @@ final class NodeScores {
         Member[] sorted = voters.toArray(Member[]::new);
         Arrays.sort(sorted, BY_NODE_ID);
         return sorted[turn % sorted.length];
+    }
+
+    /**
+     * Returns the sum over all nodes of the share of their workers that this coordinator's counts have lately taken. If every node
+     * coordinates as many, that is the utilization of the mean node.
+     */
+    double getOwnLoad() {
+        return recentCostNanos.getSum(loop.getNanoTime()) / LOAD_WINDOW_NANOS;
     }
 
     boolean hasLongBacklog(String nodeId) {

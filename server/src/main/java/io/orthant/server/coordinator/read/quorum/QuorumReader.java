@@ -3,14 +3,17 @@ package io.orthant.server.coordinator.read.quorum;
 import io.micrometer.core.instrument.Counter;
 import io.orthant.server.coordinator.read.rpc.RpcClient;
 import io.orthant.server.placement.cluster.ClusterView;
+import io.orthant.server.placement.cluster.Route;
 import io.orthant.server.rpc.FailureDetector;
 import io.orthant.server.rpc.Ticker;
 import io.orthant.server.runtime.Environment;
 import io.orthant.server.runtime.EventLoop;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 
 /** Runs batches directly against the replicas. Only the event loop may call it. */
 public final class QuorumReader {
@@ -19,6 +22,12 @@ public final class QuorumReader {
 
     /** A suspected node is avoided but not excluded. After the loss of a zone it may be the only alternative to a much slower one. */
     private static final long SUSPECT_PENALTY_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+
+    /** Below this utilization of the mean node the leaders evaluate, which takes fewer frames and no wait for rule F. */
+    private static final double MIN_HOME_LOAD = 0.08;
+
+    /** Elsewhere than at its home a range shares no pass and finds no stored set, so it leaves only to save this share of the time. */
+    private static final double MIN_GAIN_SHARE_FROM_HOME = 0.4;
 
     final EventLoop loop;
     final ClusterView view;
@@ -40,6 +49,7 @@ public final class QuorumReader {
     /** The jobs of the unfinished rounds. */
     int openJobCount;
 
+    private final HomeReplicas homes;
     private final String ownNodeId;
     private final BooleanSupplier isDirect;
 
@@ -50,6 +60,7 @@ public final class QuorumReader {
         this.rpc = rpc;
         hedgePolicy = new HedgePolicy(rpc, new ReplicaHedgeRule(rpc.getDetector()), environment.metrics());
         loop = environment.loop();
+        homes = new HomeReplicas(loop, view);
         ownNodeId = environment.nodeId();
         scores = new NodeScores(loop, this::getPenaltyNanos);
         followerCounter = environment.metrics().counter("orthant.read.follower.evaluations");
@@ -64,6 +75,24 @@ public final class QuorumReader {
      */
     private boolean seesBacklogs() {
         return !isDirect.getAsBoolean();
+    }
+
+    /** Replaces elements of {@code evaluatorNodeIds}, as {@link NodeScores#spreadRanges} does. Under load it starts from the homes. */
+    void assignEvaluators(List<Route> routes, @Nullable String[] evaluatorNodeIds, int jobCount) {
+        boolean usesHomes = !seesBacklogs() && scores.getOwnLoad() > MIN_HOME_LOAD;
+        if (usesHomes) {
+            homes.refreshIfExpired();
+            for (int index = 0; index < evaluatorNodeIds.length; index++) {
+                String nodeId = homes.findNodeId(routes.get(index));
+                if (evaluatorNodeIds[index] != null
+                        && nodeId != null
+                        && !detector.isSuspected(nodeId)
+                        && !scores.hasDeclined(nodeId)) {
+                    evaluatorNodeIds[index] = nodeId;
+                }
+            }
+        }
+        scores.spreadRanges(routes, evaluatorNodeIds, jobCount, usesHomes ? MIN_GAIN_SHARE_FROM_HOME : 0);
     }
 
     private long getPenaltyNanos(String nodeId) {

@@ -199,7 +199,7 @@ final class Round {
                     batch.getMode() == Query.Mode.BULK || batch.getMode() == Query.Mode.WIDE || batch.isInBurst();
             int ownJobCount = batch.getJobs().size();
             int jobCount = ownJobCount + OPEN_JOB_WEIGHT * (reader.openJobCount - ownJobCount);
-            reader.scores.spreadRanges(routes, evaluators, Math.max(isLarge ? LARGE_JOB_COUNT : 0, jobCount));
+            reader.assignEvaluators(routes, evaluators, Math.max(isLarge ? LARGE_JOB_COUNT : 0, jobCount));
         }
         return evaluators;
     }

@@ -97,6 +97,10 @@ final class FrameWork {
         return costs.getCostClass();
     }
 
+    int getRangeCount() {
+        return evaluations.length;
+    }
+
     int getJobCount() {
         return jobs.size();
     }

@@ -23,11 +23,8 @@ import org.jspecify.annotations.Nullable;
  * it, so that under load the counts of many frames share one pass over the range.
  */
 final class RangeTask extends EvaluationTask {
-    /**
-     * Passes and updates take turns, so further counts must form a second task, which runs beside the first. A longer pass would limit the
-     * range to one core.
-     */
-    private static final long MAX_ESTIMATED_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+    /** Further counts form a second task. Updates wait for a pass, and it shares little more memory traffic beyond this length. */
+    private static final long MAX_ESTIMATED_NANOS = TimeUnit.MILLISECONDS.toNanos(30);
 
     /** A task that has run this long is charged twice, since updates copy the version that it holds. */
     private static final long LONG_TASK_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
@@ -222,8 +219,11 @@ final class RangeTask extends EvaluationTask {
                 || (firstWork.getCostClass() == CostClass.WIDE && now - leaseStartNanos >= MAX_WIDE_LOCK_NANOS);
     }
 
+    /** With fewer ranges than workers, the passes are shorter, so that several over one range run side by side. */
     private long getMaxJobCount() {
-        return Math.min(Evaluator.MAX_SHARED_PLANS, MAX_ESTIMATED_NANOS / load.getNanosPerPlan());
+        int workerCount = load.getWorkerCount();
+        long maxNanos = MAX_ESTIMATED_NANOS * Math.min(firstWork.getRangeCount(), workerCount) / workerCount;
+        return Math.min(Evaluator.MAX_SHARED_PLANS, maxNanos / load.getNanosPerPlan());
     }
 
     private boolean isFresh(ReadView leasedView) {

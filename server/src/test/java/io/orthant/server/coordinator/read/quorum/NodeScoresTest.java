@@ -128,7 +128,7 @@ class NodeScoresTest {
 
     private List<String> chooseEvaluators(int jobCount) {
         String[] evaluators = ROUTES.stream().map(Route::leaderNodeId).toArray(String[]::new);
-        scores.spreadRanges(ROUTES, evaluators, jobCount);
+        scores.spreadRanges(ROUTES, evaluators, jobCount, 0);
         return List.of(evaluators);
     }
 }
