@@ -31,6 +31,7 @@ class ArchitectureTest {
             "server.transport",
             "server.codec",
             "server.trace",
+            "server.storage",
             "server.runtime",
             "client",
             "raft",
@@ -70,6 +71,7 @@ class ArchitectureTest {
                             "range",
                             "definitions",
                             "tags",
+                            "erasures",
                             "streams"));
 
     private static final String[] DETERMINISTIC_PACKAGES = toPatterns(List.of(

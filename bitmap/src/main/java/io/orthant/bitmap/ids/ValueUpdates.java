@@ -1,7 +1,10 @@
 package io.orthant.bitmap.ids;
 
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
+import java.util.function.Function;
 import java.util.stream.LongStream;
 
 /** Reads and filters the pairs of an update whose kind {@link UpdateBatch.Kind#hasValues}. */
@@ -31,6 +34,33 @@ public final class ValueUpdates {
             }
         }
         return userIds;
+    }
+
+    /** Returns {@code batch} without the IDs that {@code selector} returns for each update. An addition that loses all still creates its tag. */
+    public static UpdateBatch omitUsers(UpdateBatch batch, Function<UpdateBatch.Cursor, IdSet> selector) {
+        UpdateBatch.Builder result = new UpdateBatch.Builder(batch.getBytes().length);
+        for (UpdateBatch.Cursor update = batch.openCursor(); update.next(); ) {
+            IdSet omittedIds = selector.apply(update);
+            if (omittedIds.isEmpty()) {
+                result.appendUpdate(update);
+            } else if (update.getKind().hasValues()) {
+                Set<Object> omitted = new HashSet<>(listIds(omittedIds.openCursor()));
+                appendPairs(
+                        result,
+                        update,
+                        listPairs(update).stream()
+                                .filter(pair -> !omitted.contains(pair.userId()))
+                                .toList());
+            } else {
+                IdSet keptIds = IdSets.subtract(IdSets.collect(update.getIds()), omittedIds);
+                if (update.getKind() == UpdateBatch.Kind.ASSIGN) {
+                    result.appendAssignment(update.getPrefix(), update.getTag(), keptIds);
+                } else {
+                    result.append(update.getKind(), update.getTag(), keptIds);
+                }
+            }
+        }
+        return batch.skipsUnknownUsers() ? result.build().restrictToKnownUsers() : result.build();
     }
 
     /** Appends {@code update} with only {@code pairs}, which are in the order of {@link #listPairs}. */

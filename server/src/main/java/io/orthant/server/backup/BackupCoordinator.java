@@ -1,5 +1,6 @@
 package io.orthant.server.backup;
 
+import io.micrometer.core.instrument.Counter;
 import io.orthant.bitmap.IdInterval;
 import io.orthant.client.ErrorCode;
 import io.orthant.client.OrthantException;
@@ -13,7 +14,6 @@ import io.orthant.server.backup.BackupMessages.TaskStatus;
 import io.orthant.server.backup.BackupMessages.VerifyTask;
 import io.orthant.server.backup.BackupMessages.WriteTask;
 import io.orthant.server.backup.Manifest.FileEntry;
-import io.orthant.server.codec.Checksums;
 import io.orthant.server.coordinator.definitions.DefinitionCoordinator;
 import io.orthant.server.coordinator.read.QueryCoordinator;
 import io.orthant.server.coordinator.read.context.ReadOptions;
@@ -25,12 +25,13 @@ import io.orthant.server.placement.cluster.ClusterAdmin;
 import io.orthant.server.placement.cluster.ClusterView;
 import io.orthant.server.placement.cluster.CommandOptions;
 import io.orthant.server.placement.cluster.NodeInfo;
+import io.orthant.server.replica.erasures.ErasureLog;
+import io.orthant.server.replica.range.LocalReplicas;
+import io.orthant.server.replica.range.RestoreStep;
 import io.orthant.server.runtime.Environment;
+import io.orthant.server.storage.Storage;
 import io.orthant.server.transport.Transport;
 import java.io.IOException;
-import java.nio.ByteBuffer;
-import java.nio.charset.StandardCharsets;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
@@ -78,13 +79,17 @@ public final class BackupCoordinator {
     private final ClusterView view;
     private final ClusterAdmin admin;
     private final QueryCoordinator queries;
-    private final @Nullable Path root;
+    private final WriteCoordinator writes;
+    private final @Nullable Storage storage;
     private final TaskClient tasks;
     private final BackupWorker worker;
     private final RestoreProtocol restores;
     private final SettingsBackup settings;
+    private final ErasureShipper shipper;
+    private final BackupScheduler scheduler;
+    private final Counter failureCounter;
 
-    /** @param backupDirectory the only directory that is accessed; null disables backups */
+    /** @param storage the only location that is accessed; null disables backups */
     public BackupCoordinator(
             Environment environment,
             Transport transport,
@@ -93,22 +98,37 @@ public final class BackupCoordinator {
             QueryCoordinator queries,
             WriteCoordinator writes,
             DefinitionCoordinator definitions,
-            @Nullable Path backupDirectory) {
+            LocalReplicas replicas,
+            @Nullable Storage storage) {
         this.environment = environment;
         this.view = view;
         this.admin = admin;
         this.queries = queries;
-        this.root = backupDirectory;
+        this.writes = writes;
+        this.storage = storage;
         tasks = new TaskClient(environment, transport);
-        worker = new BackupWorker(environment, transport, view, queries, writes, admin, backupDirectory);
+        worker = new BackupWorker(environment, transport, view, queries, writes, admin, storage);
         restores = new RestoreProtocol(environment, queries, writes, STEP_TIMEOUT);
         settings = new SettingsBackup(definitions, new RetentionRules(view, admin), writes, STEP_TIMEOUT);
+        shipper = new ErasureShipper(
+                environment, replicas, view, storage == null ? null : new ErasureWriter(storage)::writeFile);
+        scheduler = new BackupScheduler(environment, replicas, view, storage, this::createBackup);
+        failureCounter = Counter.builder("orthant.backup.failures")
+                .description("Backups that this node has begun and not completed")
+                .register(environment.metrics());
     }
 
-    /** Registers the message handlers. Only the event loop may call it. */
+    /** The first backup names the data set after its cluster. */
+    static long chooseDataSetId(long storedId, ClusterView view) {
+        return storedId == ErasureLog.NO_DATA_SET ? view.getClusterId() : storedId;
+    }
+
+    /** Registers the message handlers and timers. Only the event loop may call it. */
     public void start() {
         tasks.start();
         worker.start();
+        shipper.start();
+        scheduler.start();
     }
 
     /** Interrupts this node's tasks, and returns once none reads a replica. The event loop must have stopped. */
@@ -118,19 +138,19 @@ public final class BackupCoordinator {
 
     /** Writes one version of each range that includes every write acknowledged before this call. */
     public BackupSummary createBackup(String name) {
-        BackupDirectory directory = new BackupDirectory(root, name);
+        BackupDirectory directory = new BackupDirectory(storage, name);
         return translateFailures(name, ErrorCode.INTERNAL, () -> {
-            String createdAt = Instant.ofEpochMilli(environment.loop().getWallClockMillis())
-                    .truncatedTo(ChronoUnit.SECONDS)
-                    .toString();
+            Instant startTime = Instant.ofEpochMilli(environment.loop().getWallClockMillis());
             directory.createDirectory();
             try {
+                Manifest.Origin origin = startErasureRecord(startTime.toEpochMilli());
                 AtomicReference<@Nullable ReadVersion> version = new AtomicReference<>();
                 List<FileEntry> files = runRounds(name, new HashSet<>(), interval -> assignWrites(interval, version));
                 Manifest manifest = new Manifest(
                         Manifest.FORMAT_VERSION,
                         UUID.randomUUID().toString(),
-                        createdAt,
+                        startTime.truncatedTo(ChronoUnit.SECONDS).toString(),
+                        origin,
                         view.getIdType(),
                         files,
                         settings.readCatalog(),
@@ -144,27 +164,66 @@ public final class BackupCoordinator {
                 }
                 checkDirectoryIsShared(name, files.getFirst());
                 directory.writeManifest(manifest);
+                scheduler.recordSuccess(origin.startedAtMillis());
                 return manifest.createSummary(name);
             } catch (IOException | RuntimeException e) {
+                failureCounter.increment();
                 deleteFailedBackup(name, directory);
                 throw e;
             }
         });
     }
 
+    /** Lists the backups of all clusters that use the location. */
+    public BackupList listBackups() {
+        try {
+            BackupInventory inventory = BackupInventory.readInventory(BackupDirectory.requireStorage(storage));
+            // The token is not needed, but its issue brings the metadata up to date. The list must not need the
+            // controller.
+            var _ = admin.issueFencingToken(SettingsBackup.CONTROLLER_TIMEOUT)
+                    .exceptionally(_ -> 0L)
+                    .join();
+            return new BackupList(
+                    inventory.backups().stream()
+                            .map(BackupInventory.Item::summary)
+                            .toList(),
+                    inventory.incomplete(),
+                    BackupSchedule.findSchedule(view));
+        } catch (IOException e) {
+            throw new OrthantException(
+                    e instanceof DirectoryTimeoutException ? ErrorCode.TIMEOUT : ErrorCode.INTERNAL,
+                    "cannot list the backups: " + e.getMessage(),
+                    e);
+        }
+    }
+
+    /** Returns the token of {@link #setSchedule}. It does not block. */
+    public CompletableFuture<Long> issueScheduleToken(Duration timeout) {
+        return admin.issueFencingToken(timeout);
+    }
+
+    /** Sets the cluster's schedule, or deletes it if {@code schedule} is null. It does not block. */
+    public CompletableFuture<Void> setSchedule(@Nullable BackupSchedule schedule, CommandOptions options) {
+        if (schedule != null) {
+            var _ = BackupDirectory.requireStorage(storage);
+        }
+        return admin.updateMetadata(
+                BackupSchedule.METADATA_KEY, () -> schedule == null ? null : schedule.toText(), options);
+    }
+
     /** Checks the manifest, and the checksum and content of every file. */
     public BackupSummary verifyBackup(String name) {
-        BackupDirectory directory = new BackupDirectory(root, name);
+        BackupDirectory directory = new BackupDirectory(storage, name);
         return translateFailures(
                 name, ErrorCode.INVALID_REQUEST, () -> verifyFiles(name, directory.readManifest(), new HashSet<>()));
     }
 
     /**
-     * Verifies a backup, loads it into this cluster, which must be empty, and compares the cluster's counts with the
+     * Verifies a backup, loads it into this cluster, which must be empty, without the users erased since, and compares the cluster's counts with the
      * manifest. It supersedes a restore that is running or was interrupted.
      */
-    public BackupSummary restoreBackup(String name, CommandOptions options) {
-        BackupDirectory directory = new BackupDirectory(root, name);
+    public BackupSummary restoreBackup(String name, RestoreOptions restoreOptions, CommandOptions options) {
+        BackupDirectory directory = new BackupDirectory(storage, name);
         return translateFailures(name, ErrorCode.INVALID_REQUEST, () -> {
             Manifest manifest = directory.readManifest();
             if (manifest.idType() != view.getIdType()) {
@@ -172,9 +231,12 @@ public final class BackupCoordinator {
                         + view.getIdType().getWireName() + " IDs; restore it into a cluster founded with --id-type "
                         + manifest.idType().getWireName());
             }
-            restores.restoreBackup(new StoredBackup(name, manifest), options).join();
+            StoredBackup backup = new StoredBackup(name, manifest, restoreOptions);
+            restores.restoreBackup(backup, options).join();
             settings.restoreRules(manifest.retentionRules());
-            return manifest.createSummary(name);
+            // A request that has only finished a committed restore has loaded nothing.
+            ContentCounts counts = backup.loadedCounts;
+            return counts == null ? manifest.createSummary(name) : manifest.createSummary(name, counts);
         });
     }
 
@@ -186,6 +248,18 @@ public final class BackupCoordinator {
     /** See {@link RestoreProtocol#issueFencingToken}. It does not block. */
     public CompletableFuture<Long> issueFencingToken() {
         return restores.issueFencingToken();
+    }
+
+    /** Makes every range record its erasures from before its version is pinned. */
+    private Manifest.Origin startErasureRecord(long startMillis) throws IOException {
+        long dataSetId = chooseDataSetId(
+                writes.changeErasures(ErasureLog.Step.READ_DATA_SET, 0, STEP_TIMEOUT)
+                        .join(),
+                view);
+        writes.changeErasures(ErasureLog.Step.SET_DATA_SET, dataSetId, STEP_TIMEOUT)
+                .join();
+        new ErasureArchive(BackupDirectory.requireStorage(storage), dataSetId).startRecord(startMillis);
+        return new Manifest.Origin(dataSetId, view.getClusterId(), startMillis);
     }
 
     /** The first call sets {@code version}. A range that is pinned again after a failure must still have those tags. */
@@ -248,11 +322,11 @@ public final class BackupCoordinator {
     }
 
     /** Spreads one task per file over the running nodes, avoiding those whose tasks were interrupted. */
-    private void processFiles(
+    private List<FileEntry> processFiles(
             String name, Manifest manifest, Set<String> failedNodeIds, Function<FileEntry, Task> createTask)
             throws IOException {
         AtomicInteger nextNodeIndex = new AtomicInteger();
-        runRounds(name, failedNodeIds, interval -> {
+        return runRounds(name, failedNodeIds, interval -> {
             List<String> nodeIds = view.getNodes().stream()
                     .filter(node -> node.state().isRunning() && !failedNodeIds.contains(node.nodeId()))
                     .map(NodeInfo::nodeId)
@@ -342,42 +416,60 @@ public final class BackupCoordinator {
     private final class StoredBackup implements RestoreProtocol.Source {
         private final String name;
         private final Manifest manifest;
+        private final RestoreOptions options;
+        private volatile @Nullable ContentCounts loadedCounts;
 
         /** Shared by verification and loading, so that a hung mount costs a restore only one timeout. */
         private final Set<String> failedNodeIds = new HashSet<>();
 
-        StoredBackup(String name, Manifest manifest) {
+        StoredBackup(String name, Manifest manifest, RestoreOptions options) {
+            this.options = options;
             this.name = name;
             this.manifest = manifest;
         }
 
         @Override
         public long getBackupHash() {
-            return ByteBuffer.wrap(
-                            Checksums.createSha256().digest(manifest.backupId().getBytes(StandardCharsets.UTF_8)))
-                    .getLong();
+            return Manifest.hashBackupId(manifest.backupId());
         }
 
         @Override
         public CompletableFuture<?> verifyBackup() {
-            return runOnOwnThread(() -> verifyFiles(name, manifest, failedNodeIds));
+            return runOnOwnThread(() -> {
+                if (!options.skipsErasures()) {
+                    new ErasureArchive(
+                                    BackupDirectory.requireStorage(storage),
+                                    manifest.origin().dataSetId())
+                            .verifyFiles(manifest, options.allowsMissingErasures());
+                }
+                return verifyFiles(name, manifest, failedNodeIds);
+            });
         }
 
         @Override
         public CompletableFuture<?> loadBackup(long epoch) {
             return runOnOwnThread(() -> {
                 splitForUsers(manifest);
-                processFiles(name, manifest, failedNodeIds, file -> new RestoreTask(file, epoch));
+                Manifest.Origin origin = options.skipsErasures() ? null : manifest.origin();
+                ContentCounts loaded = Manifest.sumCounts(
+                        processFiles(name, manifest, failedNodeIds, file -> new RestoreTask(file, epoch, origin)));
+                long dataSetId = options.startsNewDataSet()
+                        ? ErasureLog.NO_DATA_SET
+                        : manifest.origin().dataSetId();
+                writes.applyRestoreStep(
+                                epoch, new RestoreStep.LoadErasures(IdInterval.ALL, List.of(), dataSetId), STEP_TIMEOUT)
+                        .join();
                 if (manifest.catalog() != null) {
                     settings.loadCatalog(manifest.catalog(), epoch);
                 }
                 ContentCounts restored = countContent();
-                if (!restored.equals(manifest.sumCounts())) {
+                if (!restored.equals(loaded)) {
                     throw new OrthantException(
                             ErrorCode.CONFLICT,
                             "after the restore the cluster holds " + restored + ", but backup " + name + " holds "
-                                    + manifest.sumCounts() + "; repeat the restore or abandon it");
+                                    + loaded + "; repeat the restore or abandon it");
                 }
+                loadedCounts = loaded;
                 return manifest.createSummary(name);
             });
         }

@@ -1,112 +1,117 @@
 package io.orthant.server.backup;
 
-import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
-import static java.nio.file.StandardOpenOption.CREATE_NEW;
-import static java.nio.file.StandardOpenOption.WRITE;
-
 import io.orthant.bitmap.expression.TagNames;
 import io.orthant.client.ErrorCode;
 import io.orthant.client.OrthantException;
-import io.orthant.server.runtime.PrivateFiles;
+import io.orthant.server.storage.Storage;
 import java.io.IOException;
 import java.io.InputStream;
-import java.nio.channels.Channels;
-import java.nio.channels.FileChannel;
 import java.nio.file.FileAlreadyExistsException;
-import java.nio.file.Files;
-import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.UUID;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The directory of one backup. Names are single path elements and links are not followed, so no access leaves it. */
 final class BackupDirectory {
+    private static final Logger LOGGER = LoggerFactory.getLogger(BackupDirectory.class);
     private static final Pattern NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._-]{0,99}");
     private static final String MANIFEST = "manifest.json";
 
     /** About 200,000 ranges. */
     private static final int MAX_MANIFEST_BYTES = 64 << 20;
 
-    private final Path path;
+    private final Storage storage;
+    private final String name;
 
     /**
      * The future manifest. While it exists, the directory is the one that this object created, and not a later backup of
      * the same name.
      */
-    private final Path draftPath;
+    private final String draftName = "manifest-" + UUID.randomUUID() + ".tmp";
 
     private final FileCallExecutor calls;
 
-    /** @param root the node's configured backup directory */
-    BackupDirectory(@Nullable Path root, String name) {
-        this(root, name, FileCallExecutor.DEFAULT_TIMEOUT);
+    /** @param storage the node's configured backup location */
+    BackupDirectory(@Nullable Storage storage, String name) {
+        this(storage, name, FileCallExecutor.DEFAULT_TIMEOUT);
     }
 
-    BackupDirectory(@Nullable Path root, String name, Duration callTimeout) {
-        if (root == null) {
-            throw new OrthantException(
-                    ErrorCode.INVALID_REQUEST, "no backup directory is configured; start every node with --backup-dir");
-        }
-        if (!NAME.matcher(name).matches()) {
+    BackupDirectory(@Nullable Storage storage, String name, Duration callTimeout) {
+        this.storage = requireStorage(storage);
+        if (!isValidName(name)) {
             throw new OrthantException(
                     ErrorCode.INVALID_REQUEST,
                     "name " + TagNames.describe(name) + " must have 1 to 100 ASCII letters, digits, '.', '_' or '-',"
                             + " and start with a letter or digit");
         }
-        path = root.resolve(name);
-        draftPath = path.resolve("manifest-" + UUID.randomUUID() + ".tmp");
-        calls = new FileCallExecutor(path, callTimeout);
+        this.name = name;
+        calls = new FileCallExecutor(storage + "/" + name, callTimeout);
     }
 
-    /** Returns the executor for the calls on a channel from {@link #createFile}. */
+    static Storage requireStorage(@Nullable Storage storage) {
+        if (storage == null) {
+            throw new OrthantException(
+                    ErrorCode.INVALID_REQUEST, "no backup directory is configured; start every node with --backup-dir");
+        }
+        return storage;
+    }
+
+    static boolean isValidName(String name) {
+        return NAME.matcher(name).matches();
+    }
+
+    /** Returns the executor for the calls on an upload from {@link #createFile}. */
     FileCallExecutor getCallExecutor() {
         return calls;
     }
 
-    /** Creates the directory, readable only by this user since it will hold personal data. */
+    /** Of two concurrent calls, at least one sees the other's draft, and fails. */
     void createDirectory() throws IOException {
         try {
-            calls.executeAction(() -> PrivateFiles.createDirectory(path));
-            calls.executeAction(
-                    () -> PrivateFiles.openFile(draftPath, CREATE_NEW, WRITE).close());
-            if (!listFiles().equals(List.of(draftPath))) {
-                calls.executeAction(() -> Files.deleteIfExists(draftPath));
-                throw new FileAlreadyExistsException(path.toString());
+            calls.executeAction(() -> storage.createDirectory(name));
+            calls.executeAction(() -> {
+                try (Storage.Upload draft = storage.createFile(resolveFile(draftName))) {
+                    draft.commit();
+                }
+            });
+            if (!listNames().equals(List.of(draftName))) {
+                deleteFile(draftName);
+                throw new FileAlreadyExistsException(name);
             }
         } catch (FileAlreadyExistsException e) {
             throw new OrthantException(
                     ErrorCode.CONFLICT,
-                    "backup " + path.getFileName() + " already exists"
-                            + (checkExists(path.resolve(MANIFEST)) ? "" : ", in progress or incomplete")
+                    "backup " + name + " already exists"
+                            + (listNames().contains(MANIFEST) ? "" : ", in progress or incomplete")
                             + "; choose another name",
                     e);
         }
     }
 
-    FileChannel createFile(String fileName) throws IOException {
-        return calls.executeCall(() -> PrivateFiles.openFile(resolveFile(fileName), CREATE_NEW, WRITE));
+    Storage.Upload createFile(String fileName) throws IOException {
+        return calls.executeCall(() -> storage.createFile(resolveFile(fileName)));
     }
 
     InputStream openFile(String fileName) throws IOException {
-        return calls.wrapStream(calls.executeCall(() -> Files.newInputStream(resolveFile(fileName), NOFOLLOW_LINKS)));
+        return calls.wrapStream(calls.executeCall(() -> storage.openFile(resolveFile(fileName))));
     }
 
     long getFileSize(String fileName) throws IOException {
-        return calls.executeCall(() -> Files.size(resolveFile(fileName)));
+        return calls.executeCall(() -> storage.getFileSize(resolveFile(fileName)));
     }
 
     Manifest readManifest() throws IOException {
-        if (!checkExists(path.resolve(MANIFEST))) {
+        List<String> names = listNames();
+        if (!names.contains(MANIFEST)) {
             throw new OrthantException(
                     ErrorCode.NOT_FOUND,
-                    "backup " + path.getFileName()
-                            + (checkExists(path) ? " is incomplete: it has no " + MANIFEST : " does not exist"));
+                    "backup " + name + (names.isEmpty() ? " does not exist" : " is incomplete: it has no " + MANIFEST));
         }
         try (InputStream input = openFile(MANIFEST)) {
             return Manifest.parse(input.readNBytes(MAX_MANIFEST_BYTES));
@@ -117,58 +122,70 @@ final class BackupDirectory {
     void writeManifest(Manifest manifest) throws IOException {
         deleteFilesExcept(
                 manifest.files().stream().map(Manifest.FileEntry::name).collect(Collectors.toSet()));
-        calls.executeAction(() -> {
-            try (FileChannel channel = PrivateFiles.openFile(draftPath, WRITE)) {
-                Channels.newOutputStream(channel).write(manifest.toJson());
-                channel.force(true);
-            }
-        });
-        calls.executeAction(() -> PrivateFiles.syncPath(path));
-        calls.executeAction(() -> Files.move(draftPath, path.resolve(MANIFEST), StandardCopyOption.ATOMIC_MOVE));
-        calls.executeAction(() -> PrivateFiles.syncPath(path));
+        calls.executeAction(
+                () -> storage.publishFile(resolveFile(draftName), resolveFile(MANIFEST), manifest.toJson()));
     }
 
     /** Removes a directory that {@link #createDirectory()} made for a backup that then failed. */
     void deleteDirectory() throws IOException {
+        // An object store may have stored the manifest of a request that has failed.
+        if (listNames().contains(MANIFEST)) {
+            throw new IOException(storage + "/" + name + " holds a complete backup");
+        }
         deleteFilesExcept(Set.of());
-        calls.executeAction(() -> Files.delete(draftPath));
-        calls.executeAction(() -> Files.delete(path));
+        deleteFile(draftName);
+        calls.executeAction(() -> storage.deleteDirectory(name));
+    }
+
+    /** Removes a backup, whoever wrote it. An interruption leaves an incomplete one. */
+    void deleteBackup() throws IOException {
+        deleteFile(MANIFEST);
+        for (String fileName : listNames()) {
+            deleteFile(fileName);
+        }
+        discardUploads();
+        calls.executeAction(() -> storage.deleteDirectory(name));
+    }
+
+    List<String> listNames() throws IOException {
+        return calls.executeCall(() -> storage.listDirectory(name)).stream()
+                .map(Storage.Entry::name)
+                .toList();
     }
 
     /** Range files have random names, so those that were listed while this object owned the directory are its own. */
     private void deleteFilesExcept(Set<String> keptNames) throws IOException {
-        List<Path> files = listFiles();
-        if (!checkExists(draftPath)) {
-            throw new IOException(path + " was deleted while this backup was written");
+        List<String> fileNames = listNames();
+        if (!listNames().contains(draftName)) {
+            throw new IOException(storage + "/" + name + " was deleted while this backup was written");
         }
-        for (Path file : files) {
-            if (!file.equals(draftPath)
-                    && !keptNames.contains(file.getFileName().toString())) {
-                calls.executeAction(() -> Files.deleteIfExists(file));
+        for (String fileName : fileNames) {
+            if (!fileName.equals(draftName) && !keptNames.contains(fileName)) {
+                deleteFile(fileName);
             }
         }
+        discardUploads();
     }
 
-    private List<Path> listFiles() throws IOException {
-        return calls.executeCall(() -> {
-            try (Stream<Path> files = Files.list(path)) {
-                return files.toList();
-            }
-        });
+    /** The uploads of a node that has failed hold personal data too. Credentials without the right to list them must still do. */
+    private void discardUploads() throws IOException {
+        try {
+            calls.executeAction(() -> storage.discardUploads(name));
+        } catch (DirectoryTimeoutException e) {
+            throw e;
+        } catch (IOException e) {
+            LOGGER.warn("Cannot delete the interrupted uploads of backup {}: {}", name, e.getMessage());
+        }
     }
 
-    private boolean checkExists(Path file) throws IOException {
-        return calls.executeCall(() -> Files.exists(file));
+    private void deleteFile(String fileName) throws IOException {
+        calls.executeAction(() -> storage.deleteFile(name + "/" + fileName));
     }
 
-    private Path resolveFile(String fileName) throws IOException {
-        if (!NAME.matcher(fileName).matches()) {
+    private String resolveFile(String fileName) throws IOException {
+        if (!isValidName(fileName)) {
             throw new IOException("invalid file name " + TagNames.describe(fileName));
         }
-        if (!Files.isDirectory(path, NOFOLLOW_LINKS)) {
-            throw new IOException(
-                    path + " is not a directory; --backup-dir must name the same shared directory on every node");
-        }
-        return path.resolve(fileName);
+        return name + "/" + fileName;
     }
 }

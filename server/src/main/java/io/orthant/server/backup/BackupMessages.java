@@ -22,8 +22,13 @@ public final class BackupMessages {
 
     public record VerifyTask(FileEntry file) implements Task {}
 
-    /** @param epoch that of the restore, which has closed all ranges */
-    public record RestoreTask(FileEntry file, long epoch) implements Task {}
+    /**
+     * Its status has the file with the counts that were loaded.
+     *
+     * @param epoch that of the restore, which has closed all ranges
+     * @param origin null ignores the erasures since the backup
+     */
+    public record RestoreTask(FileEntry file, long epoch, Manifest.@Nullable Origin origin) implements Task {}
 
     /** Checks that the receiving node sees a file of a new backup. */
     public record LocateTask(FileEntry file) implements Task {}

@@ -6,7 +6,6 @@ import io.orthant.bitmap.storage.UnreadableTagException;
 import io.orthant.client.ErrorCode;
 import io.orthant.client.OrthantException;
 import io.orthant.client.api.IdType;
-import io.orthant.client.api.StreamSegment;
 import io.orthant.server.backup.BackupMessages.LocateTask;
 import io.orthant.server.backup.BackupMessages.RestoreTask;
 import io.orthant.server.backup.BackupMessages.State;
@@ -21,14 +20,14 @@ import io.orthant.server.coordinator.write.protocol.WriteResult;
 import io.orthant.server.ingest.DenseRegions;
 import io.orthant.server.placement.cluster.ClusterAdmin;
 import io.orthant.server.placement.cluster.ClusterView;
+import io.orthant.server.replica.range.ReadView;
 import io.orthant.server.replica.range.RestoreStep;
-import io.orthant.server.replica.streams.StreamTable;
 import io.orthant.server.runtime.Environment;
 import io.orthant.server.runtime.Workers;
+import io.orthant.server.storage.Storage;
 import io.orthant.server.transport.Transport;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -58,9 +57,6 @@ final class BackupWorker {
     /** A restore runs at the speed of compaction, which may push back for long. */
     private static final Duration WRITE_TIMEOUT = Duration.ofMinutes(2);
 
-    /** About 30 KB, which a range applies without a worker. */
-    private static final int SEGMENTS_PER_STEP = 100;
-
     private static final long POLL_PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
     private final Environment environment;
@@ -69,7 +65,7 @@ final class BackupWorker {
     private final QueryCoordinator queries;
     private final WriteCoordinator writes;
     private final ClusterAdmin admin;
-    private final @Nullable Path root;
+    private final @Nullable Storage storage;
     private final ThreadPoolExecutor threads;
 
     /** A {@link LocateTask} has a short timeout, so it must not wait behind the files of another command. */
@@ -83,13 +79,18 @@ final class BackupWorker {
     /** Owned by the event loop. */
     private final Map<Long, Execution> executions = new HashMap<>();
 
+    /** The erasure files that the tasks of one restore share. They are dropped with the last task. */
+    private volatile @Nullable ErasureFiles erasureFiles;
+
+    private record ErasureFiles(long epoch, List<ErasureFile> files) {}
+
     private static final class Execution {
         private TaskStatus status;
         private long requestedNanos;
         private volatile boolean isAbandoned;
 
-        /** Those of a {@link WriteTask}'s pinned version; set before the task is submitted. */
-        private @Nullable StreamTable streams;
+        /** That of a {@link WriteTask}'s pinned version, without data; set before the task is submitted. */
+        private @Nullable ReadView view;
 
         private final @Nullable DirectoryTimeoutException previousTimeout;
 
@@ -112,8 +113,8 @@ final class BackupWorker {
             QueryCoordinator queries,
             WriteCoordinator writes,
             ClusterAdmin admin,
-            @Nullable Path root) {
-        this(environment, transport, view, queries, writes, admin, root, FileCallExecutor.DEFAULT_TIMEOUT);
+            @Nullable Storage storage) {
+        this(environment, transport, view, queries, writes, admin, storage, FileCallExecutor.DEFAULT_TIMEOUT);
     }
 
     BackupWorker(
@@ -123,7 +124,7 @@ final class BackupWorker {
             QueryCoordinator queries,
             WriteCoordinator writes,
             ClusterAdmin admin,
-            @Nullable Path root,
+            @Nullable Storage storage,
             Duration callTimeout) {
         this.callTimeout = callTimeout;
         this.environment = environment;
@@ -132,7 +133,7 @@ final class BackupWorker {
         this.queries = queries;
         this.writes = writes;
         this.admin = admin;
-        this.root = root;
+        this.storage = storage;
         threads = createExecutor("backup-", THREAD_COUNT);
         lookupThread = createExecutor("backup-lookup-", 1);
     }
@@ -179,7 +180,7 @@ final class BackupWorker {
         executions.put(request.taskId(), execution);
         scheduleExpiry(execution);
         RangeVersion pinned = request.task() instanceof WriteTask write ? queries.takePinnedVersion(write.pin()) : null;
-        execution.streams = request.task() instanceof WriteTask write ? queries.takePinnedStreams(write.pin()) : null;
+        execution.view = request.task() instanceof WriteTask write ? queries.takePinnedView(write.pin()) : null;
         if (request.task() instanceof LocateTask) {
             lookupThread.execute(() -> reportStatus(nodeId, execution, runTask(request, null, execution)));
         } else if (pinned == null) {
@@ -224,6 +225,9 @@ final class BackupWorker {
             } else {
                 execution.isAbandoned = true;
                 executions.remove(execution.status.taskId());
+                if (executions.isEmpty()) {
+                    erasureFiles = null;
+                }
             }
         });
     }
@@ -236,11 +240,11 @@ final class BackupWorker {
             if (timeout != null && !timeout.equals(execution.previousTimeout)) {
                 return createTimeoutStatus(request, timeout);
             }
-            BackupDirectory directory = new BackupDirectory(root, request.backupName(), callTimeout);
+            BackupDirectory directory = new BackupDirectory(storage, request.backupName(), callTimeout);
             FileEntry file = switch (request.task()) {
                 case WriteTask task -> writeFile(directory, task.pin().interval(), version, execution);
                 case VerifyTask task -> {
-                    RangeFile.readFile(directory, task.file(), _ -> execution.checkNotAbandoned());
+                    RangeFile.readFile(directory, task.file(), null, execution::checkNotAbandoned);
                     yield task.file();
                 }
                 case RestoreTask task -> restoreFile(directory, task, execution);
@@ -285,35 +289,55 @@ final class BackupWorker {
     private static FileEntry writeFile(
             BackupDirectory directory, IdInterval interval, @Nullable RangeVersion version, Execution execution)
             throws IOException {
-        StreamTable streams = execution.streams;
-        if (version == null || streams == null || !version.getInterval().contains(interval)) {
+        ReadView view = execution.view;
+        if (version == null || view == null || !version.getInterval().contains(interval)) {
             throw new CancellationException("the pinned version of " + interval + " has expired");
         }
         // Random, so that an abandoned attempt that still runs never touches the file of its successor.
         String fileName = "range-" + interval.firstId() + "-"
                 + Integer.toHexString(ThreadLocalRandom.current().nextInt()) + ".data";
-        return RangeFile.writeFile(directory, fileName, version, streams, interval, _ -> execution.checkNotAbandoned());
+        return RangeFile.writeFile(
+                directory,
+                fileName,
+                version,
+                RangeFile.Header.of(view, interval),
+                interval,
+                execution::checkNotAbandoned);
     }
 
     private FileEntry restoreFile(BackupDirectory directory, RestoreTask task, Execution execution) throws IOException {
+        FileEntry file = task.file();
         DenseRegions regions = new DenseRegions();
-        List<StreamSegment> segments = RangeFile.readFile(directory, task.file(), regions::addBatch);
+        RangeFile.Header header = RangeFile.readFile(directory, file, regions::addBatch, execution::checkNotAbandoned);
         regions.announceRegions(admin);
-        RangeFile.readFile(directory, task.file(), batch -> {
-            // The manifest has no checksum, and a range must never mix the two types.
-            if (!batch.hasOnlyIds(view.getIdType() == IdType.STRING)) {
-                throw new IOException("the IDs in file " + task.file().name() + " are not of the manifest's id_type");
-            }
-            applyStep(new RestoreStep.Load(batch.getBytes()), task.epoch(), execution);
-        });
-        for (int index = 0; index < segments.size(); index += SEGMENTS_PER_STEP) {
-            applyStep(
-                    new RestoreStep.LoadStreams(
-                            segments.subList(index, Math.min(segments.size(), index + SEGMENTS_PER_STEP))),
-                    task.epoch(),
-                    execution);
+        Manifest.Origin origin = task.origin();
+        LaterErasures erasures = origin == null
+                ? LaterErasures.NONE
+                : new LaterErasures(
+                        provideErasureFiles(task.epoch(), origin), origin, file.toInterval(), file.erasureSequence());
+        RangeLoader loader = new RangeLoader(erasures, step -> applyStep(step, task.epoch(), execution));
+        RangeFile.readFile(
+                directory,
+                file,
+                batch -> {
+                    // The manifest has no checksum, and a range must never mix the two types.
+                    if (!batch.hasOnlyIds(view.getIdType() == IdType.STRING)) {
+                        throw new IOException("the IDs in file " + file.name() + " are not of the manifest's id_type");
+                    }
+                    loader.loadBatch(batch);
+                },
+                execution::checkNotAbandoned);
+        return file.withCounts(loader.finishFile(header, file.toInterval()));
+    }
+
+    private synchronized List<ErasureFile> provideErasureFiles(long epoch, Manifest.Origin origin) throws IOException {
+        ErasureFiles cached = erasureFiles;
+        if (cached == null || cached.epoch != epoch) {
+            ErasureArchive archive = new ErasureArchive(BackupDirectory.requireStorage(storage), origin.dataSetId());
+            cached = new ErasureFiles(epoch, archive.readFiles(origin.startedAtMillis()));
+            erasureFiles = cached;
         }
-        return task.file();
+        return cached.files;
     }
 
     private void applyStep(RestoreStep step, long epoch, Execution execution) throws IOException {

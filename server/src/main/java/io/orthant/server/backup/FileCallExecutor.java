@@ -3,7 +3,6 @@ package io.orthant.server.backup;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.InputStream;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
@@ -19,7 +18,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Runs the file system calls of one backup operation on platform threads, each with a timeout. A call on a hung mount cannot be
+ * Runs the storage calls of one backup operation on platform threads, each with a timeout. A call on a hung mount cannot be
  * interrupted, and on a virtual thread it would block the carrier. Since a call may take effect after its timeout, all later
  * calls of the operation fail without running. One thread at a time may call it.
  */
@@ -48,11 +47,11 @@ final class FileCallExecutor {
         void run() throws IOException;
     }
 
-    private final Path directory;
+    private final String directory;
     private final Duration timeout;
     private @Nullable String timeoutMessage;
 
-    FileCallExecutor(Path directory, Duration timeout) {
+    FileCallExecutor(String directory, Duration timeout) {
         this.directory = directory;
         this.timeout = timeout;
     }
@@ -119,7 +118,9 @@ final class FileCallExecutor {
 
             @Override
             public int read(byte[] buffer, int offset, int length) throws IOException {
-                return executeCall(() -> input.read(buffer, offset, length));
+                // A socket returns a few KB per read.
+                int count = executeCall(() -> input.readNBytes(buffer, offset, length));
+                return count == 0 && length > 0 ? -1 : count;
             }
 
             @Override
@@ -131,7 +132,7 @@ final class FileCallExecutor {
 
     private DirectoryTimeoutException recordTimeout(String cause) {
         timeoutMessage = "the backup directory " + directory + " does not respond: " + cause;
-        LOGGER.warn("Check the mount of --backup-dir; {}", timeoutMessage);
+        LOGGER.warn("Check the mount or server of --backup-dir; {}", timeoutMessage);
         return new DirectoryTimeoutException(timeoutMessage);
     }
 }

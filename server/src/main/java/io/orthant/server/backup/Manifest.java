@@ -8,7 +8,12 @@ import io.orthant.bitmap.IdInterval;
 import io.orthant.client.api.IdType;
 import io.orthant.client.api.Json;
 import io.orthant.client.api.RetentionRule;
+import io.orthant.server.codec.Checksums;
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.time.Instant;
+import java.time.format.DateTimeParseException;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -17,25 +22,37 @@ import org.jspecify.annotations.Nullable;
  * The table of contents of a complete backup.
  *
  * @param files in ascending order; their intervals tile the ID space
+ * @param origin for versions 1 to 3 it is derived from {@code backupId} and {@code createdAt}
  * @param catalog null if the cluster never had a definition or a time zone
  */
 public record Manifest(
         int formatVersion,
         String backupId,
         String createdAt,
+        Origin origin,
         IdType idType,
         List<FileEntry> files,
         @JsonInclude(JsonInclude.Include.ALWAYS) @Nullable CatalogCopy catalog,
         List<RetentionRule> retentionRules) {
     /**
      * Version 1 has no {@code id_type}, and integer IDs. The files of versions 1 and 2 have no stream positions.
-     * Versions 1 to 3 have no catalog and no retention rules.
+     * Versions 1 to 3 have no catalog, no retention rules and no origin.
      */
     static final int FORMAT_VERSION = 4;
 
     /**
+     * What decides which erasures are later than the backup; see {@link LaterErasures}.
+     *
+     * @param clusterId {@link #UNKNOWN_CLUSTER} if the backup's release recorded no erasures
+     */
+    public record Origin(long dataSetId, long clusterId, long startedAtMillis) {
+        static final long UNKNOWN_CLUSTER = 0;
+    }
+
+    /**
      * One version of one range.
      *
+     * @param erasureSequence that of the version's last erasure
      * @param toId exclusive; null if there is no upper bound
      */
     public record FileEntry(
@@ -47,7 +64,12 @@ public record Manifest(
 
             long byteCount,
             String sha256,
-            ContentCounts counts) {
+            ContentCounts counts,
+            long erasureSequence) {
+        FileEntry withCounts(ContentCounts newCounts) {
+            return new FileEntry(name, fromId, toId, byteCount, sha256, newCounts, erasureSequence);
+        }
+
         IdInterval toInterval() {
             return IdInterval.ofHalfOpen(fromId, toId);
         }
@@ -64,6 +86,8 @@ public record Manifest(
         }
         if (version < 4) {
             ((ObjectNode) tree).putNull("catalog").putArray("retention_rules");
+            ((ObjectNode) tree).set("origin", Json.MAPPER.valueToTree(deriveOrigin(tree)));
+            tree.path("files").forEach(file -> file.withObject("").put("erasure_sequence", 0));
         }
         Manifest manifest = Json.MAPPER
                 .readerFor(Manifest.class)
@@ -74,6 +98,23 @@ public record Manifest(
             manifest.catalog.checkContent();
         }
         return manifest;
+    }
+
+    /** Each restore of such a backup joins the same data set, so the erasures of one apply to the next. */
+    private static Origin deriveOrigin(JsonNode tree) throws IOException {
+        try {
+            return new Origin(
+                    hashBackupId(tree.path("backup_id").asText()),
+                    Origin.UNKNOWN_CLUSTER,
+                    Instant.parse(tree.path("created_at").asText()).toEpochMilli());
+        } catch (DateTimeParseException e) {
+            throw new IOException("the manifest has an invalid created_at: " + e.getMessage(), e);
+        }
+    }
+
+    static long hashBackupId(String backupId) {
+        return ByteBuffer.wrap(Checksums.createSha256().digest(backupId.getBytes(StandardCharsets.UTF_8)))
+                .getLong();
     }
 
     byte[] toJson() throws IOException {
@@ -94,8 +135,8 @@ public record Manifest(
         }
     }
 
-    ContentCounts sumCounts() {
-        return files.stream().map(FileEntry::counts).reduce(ContentCounts.ZERO, ContentCounts::addCounts);
+    static ContentCounts sumCounts(List<FileEntry> entries) {
+        return entries.stream().map(FileEntry::counts).reduce(ContentCounts.ZERO, ContentCounts::addCounts);
     }
 
     /** Returns the file bounds between which a range holds at most {@code maxUserCount} users, or those of one file. */
@@ -114,8 +155,18 @@ public record Manifest(
     }
 
     BackupSummary createSummary(String name) {
-        ContentCounts counts = sumCounts();
-        long byteCount = files.stream().mapToLong(FileEntry::byteCount).sum();
-        return new BackupSummary(name, createdAt, files.size(), byteCount, counts.userCount(), counts.pairCount());
+        return createSummary(name, sumCounts(files));
+    }
+
+    /** @param counts those that a restore has loaded */
+    BackupSummary createSummary(String name, ContentCounts counts) {
+        return new BackupSummary(
+                name,
+                createdAt,
+                files.size(),
+                files.stream().mapToLong(FileEntry::byteCount).sum(),
+                counts.userCount(),
+                counts.pairCount(),
+                sumCounts(files).userCount() - counts.userCount());
     }
 }

@@ -1,248 +1,214 @@
 package io.orthant.server.backup;
 
+import com.github.luben.zstd.ZstdCompressCtx;
+import com.github.luben.zstd.ZstdDecompressCtx;
+import com.github.luben.zstd.ZstdException;
 import io.orthant.bitmap.IdInterval;
-import io.orthant.bitmap.evaluation.Evaluator;
-import io.orthant.bitmap.evaluation.Plan;
-import io.orthant.bitmap.evaluation.Selection;
-import io.orthant.bitmap.expression.Expression;
-import io.orthant.bitmap.ids.IdSet;
 import io.orthant.bitmap.ids.UpdateBatch;
-import io.orthant.bitmap.ids.UpdateBatch.Kind;
 import io.orthant.bitmap.storage.RangeVersion;
-import io.orthant.bitmap.storage.SuppressionList;
-import io.orthant.bitmap.storage.TagKey;
-import io.orthant.bitmap.storage.TagView;
-import io.orthant.bitmap.storage.UserValues;
 import io.orthant.client.api.StreamSegment;
 import io.orthant.server.backup.Manifest.FileEntry;
+import io.orthant.server.backup.RangeEncoder.BlockType;
 import io.orthant.server.codec.Checksums;
+import io.orthant.server.replica.erasures.ErasureLog;
+import io.orthant.server.replica.range.ReadView;
 import io.orthant.server.replica.streams.StreamTable;
 import io.orthant.server.runtime.SlicedThread;
+import io.orthant.server.storage.Storage;
 import java.io.BufferedInputStream;
+import java.io.ByteArrayOutputStream;
 import java.io.Closeable;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.EOFException;
 import java.io.IOException;
-import java.nio.channels.Channels;
-import java.nio.channels.FileChannel;
+import java.nio.ByteBuffer;
 import java.security.DigestInputStream;
 import java.security.DigestOutputStream;
 import java.security.MessageDigest;
 import java.util.HexFormat;
-import java.util.Iterator;
 import java.util.List;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The file of one range in a backup: a magic that includes the format version, the length-prefixed positions of its streams, then length-prefixed {@link UpdateBatch}es
- * that rebuild the known users, every tag with its values and the suppression list, then a length of 0. It holds logical content, not segment files, so it
- * restores into any range bounds and contains no deleted data.
+ * The file of one range in a backup: a magic that includes the format version, the length-prefixed positions of its streams and its
+ * {@link ErasureLog}, then the length-prefixed blocks of a {@link RangeEncoder}, then a length of 0. A block is its type, its size and a
+ * Zstandard frame. The file holds logical content, not segment files, so it restores into any range bounds and contains no deleted data.
+ *
+ * <p>Version 2 has no erasure log, and its blocks are plain {@link UpdateBatch}es of user IDs. Version 1 also has no stream positions.
  */
 public final class RangeFile {
-    /** "ORBKUP" and version 2. */
-    private static final long MAGIC = 0x4F52_424B_5550_0002L;
+    /** "ORBKUP" and version 0. */
+    private static final long MAGIC_BASE = 0x4F52_424B_5550_0000L;
 
-    /** That version has no stream positions. */
-    private static final long VERSION_1_MAGIC = MAGIC - 1;
+    private static final int VERSION = 3;
 
-    /** The size of one write of a restore. A batch ends with the first update that reaches it. */
-    private static final int TARGET_BATCH_BYTES = 2 << 20;
+    /** A section may end with a tile of the longest string IDs. */
+    private static final int MAX_BLOCK_BYTES = 32 << 20;
 
-    private static final int MAX_BATCH_BYTES = 4 * TARGET_BATCH_BYTES;
+    private static final int MAX_BATCH_BYTES = 4 * BatchBuffer.TARGET_BATCH_BYTES;
+    private static final int BLOCK_HEADER_BYTES = 1 + Integer.BYTES;
 
-    /** Full chunks encode to a few bytes but take time to apply; this many pairs equal 8 MiB of bitsets. */
-    private static final long TARGET_BATCH_PAIRS = 1 << 26;
-
-    /** At most 1 MiB of values. */
-    private static final int MAX_PAGE_VALUE_COUNT = 1 << 17;
-
-    /** At most 1 MiB of string IDs. */
-    private static final int MAX_UNPAGED_LISTED_COUNT = 4000;
+    /** The fastest level that still codes the bytes of IDs by their frequency. */
+    private static final int COMPRESSION_LEVEL = 1;
 
     /** Receives each batch of a file; it may throw to abandon the file. */
     public interface BatchHandler {
         void handleBatch(UpdateBatch batch) throws IOException;
     }
 
-    private interface PageHandler {
-        void handlePage(IdSet userIds) throws IOException;
+    /** What a file holds beside its batches. */
+    public record Header(List<StreamSegment> positions, ErasureLog erasures) {
+        public static Header of(ReadView view, IdInterval interval) {
+            return new Header(
+                    view.streams().listSegments("", interval),
+                    view.attributes().erasures().withoutPending().clipTo(interval));
+        }
     }
 
-    private final RangeVersion version;
-    private final IdInterval interval;
-    private final BatchHandler output;
-    private final UpdateBatch.Builder updates = new UpdateBatch.Builder();
-    private ContentCounts counts = ContentCounts.ZERO;
+    private RangeFile() {}
 
-    private RangeFile(RangeVersion version, IdInterval interval, BatchHandler output) {
-        this.version = version;
-        this.interval = interval;
-        this.output = output;
-    }
-
-    /** Passes the content of {@code version} inside {@code interval} to {@code output}. */
+    /** Passes to {@code output} the batches that a restore of {@code version} inside {@code interval} would load. */
     public static ContentCounts encodeBatches(RangeVersion version, IdInterval interval, BatchHandler output)
             throws IOException {
-        return new RangeFile(version, interval, output).writeBatches();
+        RangeDecoder decoder = new RangeDecoder(interval, output);
+        RangeEncoder.encodeBlocks(version, interval, decoder);
+        return decoder.finishBatches();
     }
 
-    /** Writes and syncs the content of {@code version} inside {@code interval}. */
+    /**
+     * Writes and commits the content of {@code version} inside {@code interval}.
+     *
+     * @param check runs before each block, and may throw to abandon the file
+     */
     static FileEntry writeFile(
             BackupDirectory directory,
             String fileName,
             RangeVersion version,
-            StreamTable streams,
+            Header header,
             IdInterval interval,
-            BatchHandler observer)
+            Runnable check)
             throws IOException {
         MessageDigest digest = Checksums.createSha256();
         FileCallExecutor calls = directory.getCallExecutor();
-        FileChannel channel = directory.createFile(fileName);
-        try (Closeable _ = () -> calls.closeFile(channel)) {
-            DataOutputStream output =
-                    new DataOutputStream(new DigestOutputStream(Channels.newOutputStream(channel), digest));
-            byte[] positions = StreamTable.encodeSegments(streams.listSegments("", interval));
-            calls.executeAction(() -> {
-                output.writeLong(MAGIC);
-                output.writeInt(positions.length);
-                output.write(positions);
+        Storage.Upload upload = directory.createFile(fileName);
+        try (Closeable _ = () -> calls.closeFile(upload);
+                ZstdCompressCtx compressor =
+                        new ZstdCompressCtx().setLevel(COMPRESSION_LEVEL).setChecksum(true)) {
+            ByteArrayOutputStream buffer = new ByteArrayOutputStream();
+            DataOutputStream output = new DataOutputStream(new DigestOutputStream(buffer, digest));
+            output.writeLong(MAGIC_BASE + VERSION);
+            for (byte[] bytes : List.of(StreamTable.encodeSegments(header.positions), header.erasures.encode())) {
+                output.writeInt(bytes.length);
+                output.write(bytes);
+            }
+            RangeDecoder counter = new RangeDecoder(interval, null);
+            RangeEncoder.encodeBlocks(version, interval, (type, bytes) -> {
+                check.run();
+                counter.handleBlock(type, bytes);
+                byte[] frame = compressor.compress(bytes);
+                output.writeInt(BLOCK_HEADER_BYTES + frame.length);
+                output.writeByte(type.ordinal());
+                output.writeInt(bytes.length);
+                output.write(frame);
+                if (buffer.size() >= BatchBuffer.TARGET_BATCH_BYTES) {
+                    sendBytes(buffer, upload, calls);
+                }
             });
-            ContentCounts counts = encodeBatches(version, interval, batch -> {
-                observer.handleBatch(batch);
-                byte[] bytes = batch.getBytes();
-                calls.executeAction(() -> {
-                    output.writeInt(bytes.length);
-                    output.write(bytes);
-                });
-                // One sync of the whole file would queue ahead of the log's for seconds.
-                calls.executeAction(() -> channel.force(false));
-                SlicedThread.chargeBytes(bytes.length);
-            });
-            calls.executeAction(() -> output.writeInt(0));
-            calls.executeAction(() -> channel.force(true));
-            long byteCount = calls.executeCall(channel::size);
-            String sha256 = HexFormat.of().formatHex(digest.digest());
-            return new FileEntry(fileName, interval.firstId(), interval.getToId(), byteCount, sha256, counts);
+            output.writeInt(0);
+            sendBytes(buffer, upload, calls);
+            calls.executeAction(upload::commit);
+            return new FileEntry(
+                    fileName,
+                    interval.firstId(),
+                    interval.getToId(),
+                    directory.getFileSize(fileName),
+                    HexFormat.of().formatHex(digest.digest()),
+                    counter.finishBatches(),
+                    header.erasures.getLastSequence());
         }
     }
 
-    /** Passes the batches to {@code handler}, then returns the stream positions, or throws unless the file matched {@code entry}. */
-    static List<StreamSegment> readFile(BackupDirectory directory, FileEntry entry, BatchHandler handler)
+    /**
+     * Passes the batches to {@code handler}, then returns the header, or throws unless the file matched {@code entry}.
+     *
+     * @param handler null only verifies the file
+     * @param check runs before each block, and may throw to abandon the file
+     */
+    static Header readFile(BackupDirectory directory, FileEntry entry, @Nullable BatchHandler handler, Runnable check)
             throws IOException {
         MessageDigest digest = Checksums.createSha256();
-        ContentCounts counts = ContentCounts.ZERO;
+        RangeDecoder decoder = new RangeDecoder(entry.toInterval(), handler);
         try (DataInputStream input = new DataInputStream(
                 new BufferedInputStream(new DigestInputStream(directory.openFile(entry.name()), digest)))) {
-            long magic = input.readLong();
-            if (magic != MAGIC && magic != VERSION_1_MAGIC) {
-                throw createDamageError(entry, "it does not start with the magic of format version 1 or 2");
+            long version = input.readLong() - MAGIC_BASE;
+            if (version < 1 || version > VERSION) {
+                throw createDamageError(entry, "it does not start with the magic of format version 1 to " + VERSION);
             }
             // A damaged length ends in a truncation, and allocates no more than the file holds.
-            byte[] positions = magic == MAGIC ? input.readNBytes(input.readInt()) : null;
+            byte[] positions = version < 2 ? null : input.readNBytes(input.readInt());
+            byte[] erasures = version < 3 ? null : input.readNBytes(input.readInt());
             for (int length = input.readInt(); length != 0; length = input.readInt()) {
-                if (length < 0 || length > MAX_BATCH_BYTES) {
-                    throw createDamageError(entry, "a batch has length " + length);
-                }
-                byte[] bytes = new byte[length];
+                check.run();
+                byte[] bytes = new byte[checkLength(length, version < 3 ? MAX_BATCH_BYTES : MAX_BLOCK_BYTES)];
                 input.readFully(bytes);
                 SlicedThread.chargeBytes(length);
                 SlicedThread.yieldIfDue();
-                UpdateBatch batch = UpdateBatch.wrap(bytes);
-                batch.checkStructure(entry.toInterval());
-                counts = counts.addCounts(ContentCounts.ofBatch(batch));
-                handler.handleBatch(batch);
+                if (version < 3) {
+                    decoder.handleBlock(BlockType.IDS, bytes);
+                } else {
+                    decodeBlock(bytes, decoder);
+                }
             }
             if (input.read() >= 0 || !HexFormat.of().formatHex(digest.digest()).equals(entry.sha256())) {
                 throw createDamageError(entry, "its SHA-256 differs from the manifest");
             }
+            ContentCounts counts = decoder.finishBatches();
             if (!counts.equals(entry.counts())) {
                 throw createDamageError(entry, "it holds " + counts + ", but the manifest says " + entry.counts());
             }
-            return positions == null ? List.of() : StreamTable.decodeSegments(positions);
+            Header header = new Header(
+                    positions == null ? List.of() : StreamTable.decodeSegments(positions),
+                    erasures == null ? ErasureLog.EMPTY : ErasureLog.decode(erasures));
+            if (header.erasures.getLastSequence() != entry.erasureSequence()) {
+                throw createDamageError(entry, "its erasure_sequence differs from the manifest");
+            }
+            return header;
         } catch (EOFException e) {
             throw createDamageError(entry, "it is truncated");
-        } catch (IllegalArgumentException e) {
+        } catch (IllegalArgumentException | ZstdException e) {
             throw createDamageError(entry, String.valueOf(e.getMessage()));
         }
     }
 
-    private ContentCounts writeBatches() throws IOException {
-        writeSet(Kind.ADD_KNOWN_USERS, UpdateBatch.NO_TAG, new Expression.All());
-        Function<TagKey, @Nullable IdSet> reader = interval.contains(version.getInterval())
-                ? version.createTagReader(TARGET_BATCH_BYTES, MAX_UNPAGED_LISTED_COUNT)
-                : _ -> null;
-        for (TagKey key : version.listKeys("")) {
-            if (UserValues.hasValues(version, key)) {
-                writeValues(key);
-            } else {
-                writeTag(key.toString(), reader.apply(key));
+    private static void decodeBlock(byte[] block, RangeDecoder decoder) throws IOException {
+        if (block.length < BLOCK_HEADER_BYTES || block[0] < 0 || block[0] >= BlockType.values().length) {
+            throw new IllegalArgumentException("a block has no valid type");
+        }
+        byte[] bytes = new byte[checkLength(ByteBuffer.wrap(block).getInt(1), MAX_BLOCK_BYTES)];
+        try (ZstdDecompressCtx decompressor = new ZstdDecompressCtx()) {
+            int length = decompressor.decompressByteArray(
+                    bytes, 0, bytes.length, block, BLOCK_HEADER_BYTES, block.length - BLOCK_HEADER_BYTES);
+            if (length != bytes.length) {
+                throw new IllegalArgumentException("a block has " + length + " bytes instead of " + bytes.length);
             }
         }
-        for (Iterator<IdSet> parts =
-                        SuppressionList.streamUsers(version, interval).iterator();
-                parts.hasNext(); ) {
-            appendUpdate(Kind.SUPPRESS_USERS, UpdateBatch.NO_TAG, parts.next());
+        decoder.handleBlock(BlockType.values()[block[0]], bytes);
+    }
+
+    private static int checkLength(int length, int limit) {
+        if (length < 0 || length > limit) {
+            throw new IllegalArgumentException("a block has length " + length);
         }
-        flushBatch();
-        return counts;
+        return length;
     }
 
-    /** Pages through the tag's intervals only if {@code members} is null, since that costs a small tag as much as a bitset. */
-    private void writeTag(String tag, @Nullable IdSet members) throws IOException {
-        if (members == null) {
-            writeSet(Kind.ADD, tag, new Expression.Tag(tag));
-        } else {
-            appendUpdate(Kind.ADD, tag, members);
-            SlicedThread.yieldIfDue();
-        }
-    }
-
-    private void writeValues(TagKey key) throws IOException {
-        String tag = key.toString();
-        try (TagView view = new TagView()) {
-            view.open(version, key);
-            selectPages(new Expression.Tag(tag), MAX_PAGE_VALUE_COUNT, userIds -> {
-                updates.appendValues(Kind.PUT, tag, UserValues.readValues(version, view, userIds));
-                flushFullBatch();
-            });
-        }
-    }
-
-    private void writeSet(Kind kind, String tag, Expression expression) throws IOException {
-        selectPages(expression, TARGET_BATCH_PAIRS, userIds -> appendUpdate(kind, tag, userIds));
-    }
-
-    /** Passes at least one page, so that an empty tag stays known. */
-    private void selectPages(Expression expression, long maxIdCount, PageHandler handler) throws IOException {
-        Plan plan = Plan.compile(expression);
-        for (Long fromId = interval.firstId(); fromId != null; ) {
-            Selection selection = Evaluator.getForCurrentThread()
-                    .select(plan, version, new IdInterval(fromId, interval.lastId()), maxIdCount, TARGET_BATCH_BYTES);
-            handler.handlePage(selection.ids());
-            fromId = selection.nextId();
-            SlicedThread.yieldIfDue();
-        }
-    }
-
-    private void appendUpdate(Kind kind, String tag, IdSet userIds) throws IOException {
-        updates.append(kind, tag, userIds);
-        flushFullBatch();
-    }
-
-    private void flushFullBatch() throws IOException {
-        if (updates.getByteCount() >= TARGET_BATCH_BYTES || updates.getPairCount() >= TARGET_BATCH_PAIRS) {
-            flushBatch();
-        }
-    }
-
-    private void flushBatch() throws IOException {
-        if (!updates.isEmpty()) {
-            UpdateBatch batch = updates.build();
-            counts = counts.addCounts(ContentCounts.ofBatch(batch));
-            output.handleBatch(batch);
-        }
+    private static void sendBytes(ByteArrayOutputStream buffer, Storage.Upload upload, FileCallExecutor calls)
+            throws IOException {
+        byte[] bytes = buffer.toByteArray();
+        buffer.reset();
+        calls.executeAction(() -> upload.writeBytes(bytes));
+        SlicedThread.chargeBytes(bytes.length);
     }
 
     private static IOException createDamageError(FileEntry entry, String cause) {

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 /** Reads and restores what a backup holds beside the ranges' data: the definitions, the time zone and the retention rules. It blocks. */
 record SettingsBackup(
         DefinitionCoordinator definitions, RetentionRules rules, WriteCoordinator writes, Duration timeout) {
-    private static final Duration CONTROLLER_TIMEOUT = Duration.ofSeconds(3);
+    static final Duration CONTROLLER_TIMEOUT = Duration.ofSeconds(3);
 
     /** Returns null if no definition and no time zone was ever set. */
     @Nullable

@@ -28,6 +28,7 @@ import io.orthant.server.runtime.ResidentBudget;
 import io.orthant.server.runtime.ThreadPriority;
 import io.orthant.server.runtime.WorkerPools;
 import io.orthant.server.security.NodeSecurity;
+import io.orthant.server.storage.Storage;
 import io.orthant.server.transport.NettyTransport;
 import io.orthant.server.transport.TransportOptions;
 import java.io.IOException;
@@ -238,7 +239,8 @@ public final class Node implements AutoCloseable {
                 core.getQueries(),
                 core.getWrites(),
                 core.getDefinitions(),
-                options.backupDirectory());
+                core.getReplicas(),
+                options.backupLocation() == null ? null : addResource(Storage.open(options.backupLocation())));
         addResource(() -> {
             if (isReopening) {
                 backups.stopThreads();

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param advertisedNodeAddress the address that other nodes use; null means {@code nodeListenAddress}
  * @param seedAddresses the node addresses of some members, through which a new node joins
  * @param zone the failure domain; empty if there is none
- * @param backupDirectory the only directory that backups are written to and restored from; null disables both
+ * @param backupLocation the only directory or {@code s3://} URL that backups are written to and restored from; null disables both
  * @param rangeBytes the size above which a range splits; 0 selects one by the number of tags
  * @param isPlacementAutomatic false turns off automatic splits and balancing
  */
@@ -30,6 +30,6 @@ public record NodeOptions(
         String zone,
         SecurityOptions security,
         Duration slowQueryThreshold,
-        @Nullable Path backupDirectory,
+        @Nullable String backupLocation,
         long rangeBytes,
         boolean isPlacementAutomatic) {}

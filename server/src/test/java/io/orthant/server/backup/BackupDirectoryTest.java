@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import io.orthant.client.api.IdType;
 import io.orthant.server.backup.Manifest.FileEntry;
+import io.orthant.server.storage.DirectoryStorage;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -19,14 +20,14 @@ class BackupDirectoryTest {
 
     @Test
     void lateAttemptLeavesItsSuccessorAlone() throws IOException {
-        BackupDirectory late = new BackupDirectory(root, "nightly");
+        BackupDirectory late = new BackupDirectory(new DirectoryStorage(root), "nightly");
         Manifest lateManifest = writeFile(late, "range-0-1.data");
         try (Stream<Path> files = Files.walk(root.resolve("nightly"))) {
             for (Path file : files.toList().reversed()) {
                 Files.delete(file);
             }
         }
-        BackupDirectory successor = new BackupDirectory(root, "nightly");
+        BackupDirectory successor = new BackupDirectory(new DirectoryStorage(root), "nightly");
         Manifest manifest = writeFile(successor, "range-0-2.data");
         successor.writeManifest(manifest);
 
@@ -39,7 +40,7 @@ class BackupDirectoryTest {
 
     @Test
     void failedAttemptDeletesItsOwnFiles() throws IOException {
-        BackupDirectory directory = new BackupDirectory(root, "nightly");
+        BackupDirectory directory = new BackupDirectory(new DirectoryStorage(root), "nightly");
         writeFile(directory, "range-0-1.data");
 
         directory.deleteDirectory();
@@ -50,11 +51,12 @@ class BackupDirectoryTest {
     private static Manifest writeFile(BackupDirectory directory, String fileName) throws IOException {
         directory.createDirectory();
         directory.createFile(fileName).close();
-        FileEntry file = new FileEntry(fileName, 0, null, 0, "", new ContentCounts(0, 0, 0));
+        FileEntry file = new FileEntry(fileName, 0, null, 0, "", new ContentCounts(0, 0, 0), 0);
         return new Manifest(
                 Manifest.FORMAT_VERSION,
                 fileName,
                 "2027-01-01T00:00:00Z",
+                new Manifest.Origin(1, 1, 0),
                 IdType.INTEGER,
                 List.of(file),
                 null,

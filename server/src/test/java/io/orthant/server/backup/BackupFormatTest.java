@@ -14,8 +14,9 @@ import io.orthant.bitmap.segment.SegmentFile;
 import io.orthant.bitmap.segment.SegmentSource;
 import io.orthant.bitmap.storage.Checkpoint;
 import io.orthant.bitmap.storage.RangeStore;
-import io.orthant.server.replica.streams.StreamTable;
+import io.orthant.server.replica.erasures.ErasureLog;
 import io.orthant.server.runtime.DirectoryDisk;
+import io.orthant.server.storage.DirectoryStorage;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.channels.Channels;
@@ -33,21 +34,26 @@ import org.junit.jupiter.api.io.TempDir;
 /** Reads a backup that the first release wrote, which every later release must restore. */
 class BackupFormatTest {
     private static final Path FIXTURES = Path.of("src/test/resources/backups");
+    private static final RangeFile.Header EMPTY_HEADER = new RangeFile.Header(List.of(), ErasureLog.EMPTY);
 
     @Test
     void readsFormatVersion1() throws IOException {
-        BackupDirectory directory = new BackupDirectory(FIXTURES, "version-1");
+        BackupDirectory directory = new BackupDirectory(new DirectoryStorage(FIXTURES), "version-1");
         Map<String, List<Long>> sets = new HashMap<>();
 
         for (Manifest.FileEntry file : directory.readManifest().files()) {
-            RangeFile.readFile(directory, file, batch -> {
-                for (UpdateBatch.Cursor update = batch.openCursor(); update.next(); ) {
-                    List<Long> userIds = sets.computeIfAbsent(update.getTag(), _ -> new ArrayList<>());
-                    for (IdSet.Cursor ids = update.getIds(); ids.next(); ) {
-                        ids.forEachId(userIds::add);
-                    }
-                }
-            });
+            RangeFile.readFile(
+                    directory,
+                    file,
+                    batch -> {
+                        for (UpdateBatch.Cursor update = batch.openCursor(); update.next(); ) {
+                            List<Long> userIds = sets.computeIfAbsent(update.getTag(), _ -> new ArrayList<>());
+                            for (IdSet.Cursor ids = update.getIds(); ids.next(); ) {
+                                ids.forEachId(userIds::add);
+                            }
+                        }
+                    },
+                    () -> {});
         }
 
         assertThat(sets).containsOnlyKeys("a", "dense", "empty", "größe", UpdateBatch.NO_TAG);
@@ -61,12 +67,12 @@ class BackupFormatTest {
 
     @Test
     void detectsEveryFlippedBitAndTruncation(@TempDir Path root) throws IOException {
-        Manifest.FileEntry file = new BackupDirectory(FIXTURES, "version-1")
+        Manifest.FileEntry file = new BackupDirectory(new DirectoryStorage(FIXTURES), "version-1")
                 .readManifest()
                 .files()
                 .getFirst();
         byte[] original = Files.readAllBytes(FIXTURES.resolve("version-1").resolve(file.name()));
-        BackupDirectory copy = new BackupDirectory(root, "copy");
+        BackupDirectory copy = new BackupDirectory(new DirectoryStorage(root), "copy");
         copy.createDirectory();
 
         for (int bit = 0; bit < original.length * Byte.SIZE; bit++) {
@@ -74,7 +80,7 @@ class BackupFormatTest {
             flipped[bit / Byte.SIZE] ^= (byte) (1 << (bit % Byte.SIZE));
             for (byte[] damaged : List.of(flipped, Arrays.copyOf(original, bit / Byte.SIZE))) {
                 Files.write(root.resolve("copy").resolve(file.name()), damaged);
-                assertThatThrownBy(() -> RangeFile.readFile(copy, file, _ -> {}))
+                assertThatThrownBy(() -> RangeFile.readFile(copy, file, _ -> {}, () -> {}))
                         .hasMessageContaining("is damaged");
             }
         }
@@ -98,9 +104,9 @@ class BackupFormatTest {
         store.finishCheckpoint(checkpoint, new SegmentSource(List.of(segment), _ -> {}));
         segment.release();
         store.evictTags(Long.MAX_VALUE);
-        BackupDirectory backup = new BackupDirectory(root, "a");
+        BackupDirectory backup = new BackupDirectory(new DirectoryStorage(root), "a");
         backup.createDirectory();
-        RangeFile.writeFile(backup, "intact", store.getVersion(), StreamTable.EMPTY, IdInterval.ALL, _ -> {});
+        RangeFile.writeFile(backup, "intact", store.getVersion(), EMPTY_HEADER, IdInterval.ALL, () -> {});
 
         // The offset lies inside the tag's bitset, so the file's structure stays valid.
         byte[] damaged = bytes.toByteArray();
@@ -108,7 +114,7 @@ class BackupFormatTest {
         Files.write(path, damaged);
 
         assertThatThrownBy(() -> RangeFile.writeFile(
-                        backup, "damaged", store.getVersion(), StreamTable.EMPTY, IdInterval.ALL, _ -> {}))
+                        backup, "damaged", store.getVersion(), EMPTY_HEADER, IdInterval.ALL, () -> {}))
                 .hasCauseInstanceOf(CorruptSegmentException.class);
         store.close();
         heap.close();
@@ -119,15 +125,17 @@ class BackupFormatTest {
     void staysInsideTheBackupDirectory(@TempDir Path parent) throws IOException {
         Path root = Files.createDirectory(parent.resolve("backups"));
         Path outside = Files.writeString(parent.resolve("manifest.json"), "{}");
-        BackupDirectory backup = new BackupDirectory(root, "a");
+        BackupDirectory backup = new BackupDirectory(new DirectoryStorage(root), "a");
         backup.createDirectory();
         Files.createSymbolicLink(root.resolve("a/link"), outside);
         Files.createSymbolicLink(root.resolve("linked"), parent);
 
-        assertThatThrownBy(() -> new BackupDirectory(root, "..")).hasMessageContaining("invalid_request");
+        assertThatThrownBy(() -> new BackupDirectory(new DirectoryStorage(root), ".."))
+                .hasMessageContaining("invalid_request");
         assertThatThrownBy(() -> new BackupDirectory(null, "a")).hasMessageContaining("--backup-dir");
         assertThatThrownBy(() -> backup.openFile("../../manifest.json")).hasMessageContaining("invalid file name");
         assertThatThrownBy(() -> backup.openFile("link")).isInstanceOf(IOException.class);
-        assertThatThrownBy(new BackupDirectory(root, "linked")::readManifest).hasMessageContaining("not a directory");
+        assertThatThrownBy(new BackupDirectory(new DirectoryStorage(root), "linked")::readManifest)
+                .hasMessageContaining("not a directory");
     }
 }

@@ -11,6 +11,7 @@ import io.orthant.server.placement.cluster.ClusterView;
 import io.orthant.server.placement.cluster.NodeInfo;
 import io.orthant.server.placement.cluster.NodeState;
 import io.orthant.server.placement.cluster.Release;
+import io.orthant.server.replica.range.LocalReplicas;
 import io.orthant.server.simulated.SimulatedProcess;
 import io.orthant.server.simulated.Simulation;
 import io.orthant.server.transport.Transport;
@@ -42,13 +43,15 @@ class BackupLookupTest {
                 List.of(new NodeInfo("n2", "n2:7701", "http://n2", "", NodeState.UP, 1, Release.CURRENT));
         ClusterView view = (ClusterView) Proxy.newProxyInstance(
                 getClass().getClassLoader(), new Class<?>[] {ClusterView.class}, (_, _, _) -> nodes);
+        LocalReplicas replicas = (LocalReplicas) Proxy.newProxyInstance(
+                getClass().getClassLoader(), new Class<?>[] {LocalReplicas.class}, (_, _, _) -> List.of());
         BackupCoordinator coordinator = new BackupCoordinator(
-                process.getEnvironment(), process.getTransport(), view, null, null, null, null, null);
+                process.getEnvironment(), process.getTransport(), view, null, null, null, null, replicas, null);
         coordinator.start();
         Method check =
                 BackupCoordinator.class.getDeclaredMethod("checkDirectoryIsShared", String.class, FileEntry.class);
         check.setAccessible(true);
-        FileEntry file = new FileEntry("range-0.data", 0, null, 1, "", new ContentCounts(0, 0, 0));
+        FileEntry file = new FileEntry("range-0.data", 0, null, 1, "", new ContentCounts(0, 0, 0), 0);
         FutureTask<Object> lookup = new FutureTask<>(() -> check.invoke(coordinator, "first", file));
 
         Thread thread = Thread.ofPlatform().daemon().start(lookup);

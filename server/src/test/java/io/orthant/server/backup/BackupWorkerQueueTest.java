@@ -11,6 +11,7 @@ import io.orthant.server.backup.Manifest.FileEntry;
 import io.orthant.server.codec.RecordCodec;
 import io.orthant.server.simulated.SimulatedProcess;
 import io.orthant.server.simulated.Simulation;
+import io.orthant.server.storage.DirectoryStorage;
 import io.orthant.server.transport.Transport;
 import java.io.RandomAccessFile;
 import java.lang.reflect.Field;
@@ -32,8 +33,8 @@ class BackupWorkerQueueTest {
         Files.writeString(Files.createDirectory(root.resolve("first")).resolve("range-0.data"), "x");
         Simulation simulation = new Simulation(1, RecordCodec.createExtensible(BackupMessages.TYPES));
         SimulatedProcess process = simulation.addMachine("n1").startProcess();
-        BackupWorker worker =
-                new BackupWorker(process.getEnvironment(), process.getTransport(), null, null, null, null, root);
+        BackupWorker worker = new BackupWorker(
+                process.getEnvironment(), process.getTransport(), null, null, null, null, new DirectoryStorage(root));
         worker.start();
         CompletableFuture<Void> endOfTest = new CompletableFuture<>();
         ThreadPoolExecutor threads = getExecutor(worker, "threads");
@@ -43,7 +44,7 @@ class BackupWorkerQueueTest {
         Transport coordinator = simulation.addMachine("n2").startProcess().getTransport();
         List<State> states = new ArrayList<>();
         coordinator.register(TaskStatus.class, (_, status) -> states.add(status.state()));
-        FileEntry file = new FileEntry("range-0.data", 0, null, 1, "", ContentCounts.ZERO);
+        FileEntry file = new FileEntry("range-0.data", 0, null, 1, "", ContentCounts.ZERO, 0);
         // The simulation is single-threaded, so the lookup may start only while it stands still.
         ThreadPoolExecutor lookups = getExecutor(worker, "lookupThread");
         CompletableFuture<Void> endOfRun = new CompletableFuture<>();
@@ -72,7 +73,14 @@ class BackupWorkerQueueTest {
         Simulation simulation = new Simulation(1, RecordCodec.createExtensible(BackupMessages.TYPES));
         SimulatedProcess process = simulation.addMachine("n1").startProcess();
         BackupWorker worker = new BackupWorker(
-                process.getEnvironment(), process.getTransport(), null, null, null, null, root, Duration.ofSeconds(1));
+                process.getEnvironment(),
+                process.getTransport(),
+                null,
+                null,
+                null,
+                null,
+                new DirectoryStorage(root),
+                Duration.ofSeconds(1));
         worker.start();
         Transport coordinator = simulation.addMachine("n2").startProcess().getTransport();
         Map<Long, TaskStatus> statuses = new HashMap<>();
@@ -87,7 +95,7 @@ class BackupWorkerQueueTest {
                 CompletableFuture<Void> endOfRun = new CompletableFuture<>();
                 threads.execute(endOfRun::join);
                 for (String fileName : fileNames) {
-                    VerifyTask task = new VerifyTask(new FileEntry(fileName, 0, null, 1, "", ContentCounts.ZERO));
+                    VerifyTask task = new VerifyTask(new FileEntry(fileName, 0, null, 1, "", ContentCounts.ZERO, 0));
                     coordinator.send("n1", Transport.Lane.INTERACTIVE, new TaskRequest(++taskId, "first", task));
                     simulation.runFor(Duration.ofSeconds(1));
                 }

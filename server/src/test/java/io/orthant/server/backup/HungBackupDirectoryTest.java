@@ -3,6 +3,7 @@ package io.orthant.server.backup;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.orthant.server.storage.DirectoryStorage;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.file.Files;
@@ -47,7 +48,7 @@ class HungBackupDirectoryTest {
         for (int index = 0; index < requestCount; index++) {
             Thread.startVirtualThread(new FutureTask<>(() -> {
                 started.countDown();
-                return new BackupDirectory(root, "hung").readManifest();
+                return new BackupDirectory(new DirectoryStorage(root), "hung").readManifest();
             }));
         }
 
@@ -63,7 +64,7 @@ class HungBackupDirectoryTest {
     /** A late rename would otherwise publish the manifest of files that the cleanup has deleted. */
     @Test
     void operationDeletesNothingAfterATimeout() throws Exception {
-        BackupDirectory directory = new BackupDirectory(root, "nightly", CALL_TIMEOUT);
+        BackupDirectory directory = new BackupDirectory(new DirectoryStorage(root), "nightly", CALL_TIMEOUT);
         directory.createDirectory();
         Path file = Files.createFile(root.resolve("nightly/range-0.data"));
         Files.createLink(root.resolve("nightly/range-1.data"), fifo);
@@ -78,7 +79,7 @@ class HungBackupDirectoryTest {
 
     @Test
     void timeoutAppliesToEachCallAndNotToTheirSum() throws Exception {
-        FileCallExecutor calls = new FileCallExecutor(root, CALL_TIMEOUT);
+        FileCallExecutor calls = new FileCallExecutor(root.toString(), CALL_TIMEOUT);
         for (int index = 0; index < 12; index++) {
             assertThat(calls.executeCall(() -> new CountDownLatch(1).await(100, TimeUnit.MILLISECONDS)))
                     .isFalse();

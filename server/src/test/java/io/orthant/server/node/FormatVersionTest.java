@@ -41,6 +41,15 @@ class FormatVersionTest {
                         readConstant("placement.directory.DirectoryStore", "CODEC"));
     }
 
+    /** Images and the files of a backup both hold an erasure log. */
+    @Test
+    void erasureSchemasMatchTheirVersions() throws Exception {
+        assertSchemaIsPinned("log-erasures", (int) readConstant("wal.LogFormat", "VERSION"), (RecordCodec)
+                readConstant("replica.erasures.ErasureLog", "CODEC"));
+        assertSchemaIsPinned("erasure-file", (char) (long) readConstant("backup.ErasureFile", "MAGIC"), (RecordCodec)
+                readConstant("backup.ErasureFile", "CODEC"));
+    }
+
     @Test
     void recoverySchemaMatchesItsVersion() throws Exception {
         assertSchemaIsPinned("recovery", (int) readConstant("recovery.RecoveryFile", "FORMAT_VERSION"), (RecordCodec)

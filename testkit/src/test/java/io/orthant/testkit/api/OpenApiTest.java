@@ -86,6 +86,7 @@ class OpenApiTest {
                 core.getQueries(),
                 core.getWrites(),
                 core.getDefinitions(),
+                core.getReplicas(),
                 null);
         return HttpServer.listEndpoints(
                 new NodeServices(

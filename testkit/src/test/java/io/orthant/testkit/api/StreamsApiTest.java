@@ -67,7 +67,7 @@ class StreamsApiTest {
             [{'op':'seek','stream':'t','position':{'epoch':0}}]              | epoch of at least 1
             [{'op':'seek','stream':'t','position':{'epoch':1,'ofset':1}}]    | changes[0].position.ofset: unknown field
             [{'op':'advance','stream':'t','position':{'epoch':1},'expected':[]}]                         | start with from_id 0
-            [{'op':'advance','stream':'t','position':{'epoch':1},'expected':[{'from_id':7,'offset':0}]}] | multiple of 65,536
+            [{'op':'advance','stream':'t','position':{'epoch':1},'expected':[{'from_id':0,'offset':0},{'from_id':0,'offset':1}]}] | above the previous one
             [{'op':'read','stream':'t'}],'updates':[{'op':'add','tag':'b','user_ids':[1]}]               | must be an advance
             """)
     void refusesAnInvalidChange(String changes, String detail) {

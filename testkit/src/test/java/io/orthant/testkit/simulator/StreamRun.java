@@ -266,7 +266,7 @@ final class StreamRun {
                 cluster.getSimulation().awaitResult(drawCore().getQueries().pinRanges(READ_OPTIONS))) {
             QueryCoordinator queries = cluster.getNode(pin.nodeId()).findCore().getQueries();
             RangeVersion version = queries.takePinnedVersion(pin);
-            StreamTable streams = queries.takePinnedStreams(pin);
+            StreamTable streams = queries.takePinnedView(pin).streams();
             while (slices.size() < SLICE_COUNT && pin.interval().contains(getSliceInterval(slices.size()))) {
                 IdInterval interval = getSliceInterval(slices.size());
                 List<UpdateBatch> batches = new ArrayList<>();

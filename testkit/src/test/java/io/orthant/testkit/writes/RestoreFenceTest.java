@@ -161,10 +161,14 @@ class RestoreFenceTest {
         return pipe;
     }
 
+    /** Each test empties the cluster by deleting the users of the backup. */
     private static CompletableFuture<BackupSummary> startRestore(String nodeId) throws IOException {
         OrthantClient client = cluster.connectToNode(nodeId);
         return client.postAsync(
-                        "/v1/admin/restore", Map.of("name", "first"), BackupSummary.class, Duration.ofMinutes(1))
+                        "/v1/admin/restore",
+                        Map.of("name", "first", "skip_erasures", true),
+                        BackupSummary.class,
+                        Duration.ofMinutes(1))
                 .whenCompleteAsync((_, _) -> client.close());
     }
 

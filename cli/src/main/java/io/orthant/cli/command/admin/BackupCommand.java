@@ -1,25 +1,37 @@
 package io.orthant.cli.command.admin;
 
 import io.orthant.cli.command.support.ConnectionOptions;
+import io.orthant.cli.command.support.TableOutput;
+import io.orthant.client.ErrorCode;
 import io.orthant.client.OrthantClient;
 import io.orthant.client.OrthantException;
+import io.orthant.client.api.PreparedCommand;
+import io.orthant.server.backup.BackupList;
+import io.orthant.server.backup.BackupSchedule;
 import io.orthant.server.backup.BackupSummary;
+import java.io.IOException;
 import java.time.Duration;
+import java.time.LocalTime;
+import java.util.HashMap;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.CompletionException;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-@Command(name = "backup", description = "Write a backup into the nodes' backup directory while the cluster serves.")
+@Command(
+        name = "backup",
+        description = "Write, list or schedule backups in the nodes' backup location, while the cluster serves.")
 public final class BackupCommand implements Runnable {
     /** The nodes notice stalled work themselves, and a large cluster on slow storage takes hours. */
     private static final Duration TIMEOUT = Duration.ofDays(1);
 
-    @Parameters(paramLabel = "NAME", description = "The backup's subdirectory, such as 2027-01-31.")
-    private String name = "";
+    @Parameters(paramLabel = "NAME", arity = "0..1", description = "The backup's subdirectory, such as 2027-01-31.")
+    private @Nullable String name;
 
     @Option(names = "--verify", description = "Check the files of an existing backup instead of writing one.")
     private boolean verifiesOnly;
@@ -29,11 +41,84 @@ public final class BackupCommand implements Runnable {
 
     @Override
     public void run() {
+        if (name == null) {
+            throw new IllegalArgumentException("pass the NAME of a backup, or one of the commands list and schedule");
+        }
         if (verifiesOnly) {
             runOperation(connection, "/v1/admin/backup/verify", name, "Verified");
         } else {
             runOperation(connection, "/v1/admin/backup", name, "Wrote");
         }
+    }
+
+    @Command(name = "list", description = "List the backups, oldest first.")
+    void listBackups(@Mixin TableOutput output, @Mixin ConnectionOptions listConnection) throws IOException {
+        BackupList list = sendRequest(listConnection, "/v1/admin/backup/list", Map.of(), BackupList.class);
+        output.print(
+                list,
+                List.of("name", "created_at", "user_count", "pair_count", "byte_count"),
+                list.backups().stream()
+                        .map(backup -> List.of(
+                                backup.name(),
+                                backup.createdAt(),
+                                backup.userCount(),
+                                backup.pairCount(),
+                                backup.byteCount()))
+                        .toList());
+        list.incomplete()
+                .forEach(backup -> System.err.println("Not complete: " + backup.name() + ": " + backup.detail()));
+    }
+
+    @Command(name = "schedule", description = "Show, set or end the cluster's schedule of backups.")
+    void changeSchedule(
+            @Option(names = "--every", paramLabel = "DURATION", description = "The interval, such as 1d or 6h.")
+                    @Nullable
+                    Duration interval,
+            @Option(
+                            names = "--at",
+                            paramLabel = "HH:MM",
+                            description = "A time in UTC at which an interval starts. Default: 00:00.")
+                    @Nullable
+                    LocalTime startTime,
+            @Option(
+                            names = "--keep",
+                            paramLabel = "N",
+                            description = "Delete all but the newest N scheduled backups. Default: 7.")
+                    @Nullable
+                    Integer keepCount,
+            @Option(names = "--off", description = "End the schedule. Its backups stay.") boolean endsSchedule,
+            @Mixin ConnectionOptions scheduleConnection) {
+        if (interval == null ? startTime != null || keepCount != null : endsSchedule) {
+            throw new IllegalArgumentException("--at and --keep need --every, and --off excludes it");
+        }
+        if (interval != null || endsSchedule) {
+            Map<String, Object> fields = new HashMap<>();
+            if (interval != null) {
+                fields.put("interval_seconds", interval.toSeconds());
+                fields.put("keep_count", keepCount == null ? BackupSchedule.DEFAULT_KEEP_COUNT : keepCount);
+            }
+            if (startTime != null && startTime.toSecondOfDay() > 0) {
+                fields.put("offset_seconds", startTime.toSecondOfDay());
+            }
+            var _ = sendFencedRequest(scheduleConnection, "/v1/admin/backup/schedule", fields, Map.class);
+        }
+        System.out.println(
+                describeSchedule(sendRequest(scheduleConnection, "/v1/admin/backup/list", Map.of(), BackupList.class)
+                        .schedule()));
+    }
+
+    private static String describeSchedule(@Nullable BackupSchedule schedule) {
+        return schedule == null
+                ? "No backups are scheduled."
+                : String.format(
+                        Locale.ROOT,
+                        "A backup every %s from %s UTC; the newest %,d are kept.",
+                        Duration.ofSeconds(schedule.intervalSeconds())
+                                .toString()
+                                .substring(2)
+                                .toLowerCase(Locale.ROOT),
+                        LocalTime.MIDNIGHT.plusSeconds(schedule.offsetSeconds()),
+                        schedule.keepCount());
     }
 
     private static void runOperation(ConnectionOptions connection, String path, String name, String verb) {
@@ -51,9 +136,31 @@ public final class BackupCommand implements Runnable {
                 summary.pairCount(),
                 summary.byteCount(),
                 summary.fileCount());
+        if (summary.erasedUserCount() > 0) {
+            System.out.printf(Locale.ROOT, "Omitted %,d users who were erased since.%n", summary.erasedUserCount());
+        }
     }
 
-    static <T> T sendRequest(
+    /** The fencing token is older than any later request, so a delayed request cannot undo one. */
+    static <T> T sendFencedRequest(
+            ConnectionOptions connection, String path, Map<String, Object> fields, Class<T> responseType) {
+        while (true) {
+            Map<String, Object> body = new HashMap<>(fields);
+            body.put("prepare", true);
+            PreparedCommand prepared = sendRequest(connection, path, body, PreparedCommand.class);
+            body.remove("prepare");
+            body.put("fencing_token", prepared.fencingToken());
+            try {
+                return sendRequest(connection, path, body, responseType);
+            } catch (OrthantException e) {
+                if (e.getCode() != ErrorCode.STALE_FENCING_TOKEN) {
+                    throw e;
+                }
+            }
+        }
+    }
+
+    private static <T> T sendRequest(
             ConnectionOptions connection, String path, Map<String, Object> body, Class<T> responseType) {
         try (OrthantClient client = connection.connect()) {
             return client.postAsync(path, body, responseType, TIMEOUT).join();

@@ -1,12 +1,8 @@
 package io.orthant.cli.command.admin;
 
 import io.orthant.cli.command.support.ConnectionOptions;
-import io.orthant.client.ErrorCode;
-import io.orthant.client.OrthantException;
-import io.orthant.client.api.PreparedCommand;
 import io.orthant.server.backup.AbandonResult;
 import io.orthant.server.backup.BackupSummary;
-import java.util.HashMap;
 import java.util.Map;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
@@ -14,7 +10,10 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-@Command(name = "restore", description = "Load a backup into an empty cluster of any size, and check the counts.")
+@Command(
+        name = "restore",
+        description =
+                "Load a backup into an empty cluster of any size, without the users erased since, and check the counts.")
 public final class RestoreCommand implements Runnable {
     static final class Action {
         @Parameters(paramLabel = "NAME", description = "A subdirectory of the nodes' backup directory.")
@@ -29,6 +28,22 @@ public final class RestoreCommand implements Runnable {
     @ArgGroup(multiplicity = "1")
     private Action action = new Action();
 
+    @Option(
+            names = "--skip-erasures",
+            description =
+                    "Also restore the users who were deleted or suppressed after the backup, as after a mistaken deletion.")
+    private boolean skipsErasures;
+
+    @Option(
+            names = "--allow-missing-erasures",
+            description = "Restore although the backup location lacks some of the erasures since the backup.")
+    private boolean allowsMissingErasures;
+
+    @Option(
+            names = "--new-data-set",
+            description = "For a test copy: its erasures and its schedule never touch the backups of the original.")
+    private boolean startsNewDataSet;
+
     @Mixin
     private ConnectionOptions connection = new ConnectionOptions();
 
@@ -37,32 +52,20 @@ public final class RestoreCommand implements Runnable {
         if (action.abandonsRestore) {
             abandonRestore();
         } else {
+            Map<String, Object> fields = Map.of(
+                    "name", action.name,
+                    "skip_erasures", skipsErasures,
+                    "allow_missing_erasures", allowsMissingErasures,
+                    "new_data_set", startsNewDataSet);
             BackupCommand.printSummary(
-                    sendFencedRequest("/v1/admin/restore", Map.of("name", action.name), BackupSummary.class),
+                    BackupCommand.sendFencedRequest(connection, "/v1/admin/restore", fields, BackupSummary.class),
                     "Restored and checked");
         }
     }
 
-    /** The fencing token is older than any later request, so a delayed request cannot undo one. */
-    private <T> T sendFencedRequest(String path, Map<String, Object> fields, Class<T> responseType) {
-        while (true) {
-            Map<String, Object> body = new HashMap<>(fields);
-            body.put("prepare", true);
-            PreparedCommand prepared = BackupCommand.sendRequest(connection, path, body, PreparedCommand.class);
-            body.remove("prepare");
-            body.put("fencing_token", prepared.fencingToken());
-            try {
-                return BackupCommand.sendRequest(connection, path, body, responseType);
-            } catch (OrthantException e) {
-                if (e.getCode() != ErrorCode.STALE_FENCING_TOKEN) {
-                    throw e;
-                }
-            }
-        }
-    }
-
     private void abandonRestore() {
-        AbandonResult result = sendFencedRequest("/v1/admin/restore/abandon", Map.of(), AbandonResult.class);
+        AbandonResult result =
+                BackupCommand.sendFencedRequest(connection, "/v1/admin/restore/abandon", Map.of(), AbandonResult.class);
         if (result.equals(AbandonResult.ABANDONED)) {
             System.out.println("Abandoned the restore and discarded what it had loaded.");
         } else if (result.equals(AbandonResult.FINISHED)) {

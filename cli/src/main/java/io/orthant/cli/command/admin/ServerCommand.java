@@ -89,8 +89,9 @@ public final class ServerCommand implements Callable<Integer> {
     @Option(
             names = "--backup-dir",
             paramLabel = "DIR",
-            description = "The directory that holds backups. Default: backups are off.")
-    private @Nullable Path backupDirectory;
+            description =
+                    "The shared directory, or the s3://BUCKET/PREFIX, that holds backups. Default: backups are off.")
+    private @Nullable String backupLocation;
 
     /** Declared only for its error message. */
     @Option(names = "--accept-data-loss", arity = "0..1", hidden = true)
@@ -133,7 +134,7 @@ public final class ServerCommand implements Callable<Integer> {
                         zone,
                         new SecurityOptions(securityDirectory, allowsInsecure),
                         slowQueryThreshold,
-                        backupDirectory,
+                        backupLocation,
                         rangeBytes,
                         !isPlacementManual),
                 Duration.ofSeconds(warmUpSeconds));

@@ -52,8 +52,8 @@ import io.orthant.server.coordinator.read.service.SelectService;
 import io.orthant.server.coordinator.read.service.TagCountService;
 import io.orthant.server.placement.cluster.ClusterView;
 import io.orthant.server.replica.range.LocalReplicas;
+import io.orthant.server.replica.range.ReadView;
 import io.orthant.server.replica.range.RestoreFence;
-import io.orthant.server.replica.streams.StreamTable;
 import io.orthant.server.rpc.FailureDetector;
 import io.orthant.server.runtime.Environment;
 import io.orthant.server.runtime.EventLoop;
@@ -381,9 +381,9 @@ public final class QueryCoordinator {
         return pins.takeVersion(range.pinId(), new PinnedVersion(range.interval(), range.appliedIndex()));
     }
 
-    /** Like {@link #takePinnedVersion}, for the stream positions of a version of {@link #pinRanges}. */
-    public @Nullable StreamTable takePinnedStreams(PinnedRange range) {
-        return pins.takeStreams(range.pinId(), new PinnedVersion(range.interval(), range.appliedIndex()));
+    /** Like {@link #takePinnedVersion}, for all but the tags of a version of {@link #pinRanges}. */
+    public @Nullable ReadView takePinnedView(PinnedRange range) {
+        return pins.takeView(range.pinId(), new PinnedVersion(range.interval(), range.appliedIndex()));
     }
 
     /** Runs {@code job} once there is memory for its values, and converts its answer. */

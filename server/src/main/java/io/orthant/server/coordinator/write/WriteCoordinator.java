@@ -22,6 +22,7 @@ import io.orthant.server.coordinator.write.protocol.WriteOptions;
 import io.orthant.server.coordinator.write.protocol.WriteResult;
 import io.orthant.server.coordinator.write.service.WriteService;
 import io.orthant.server.placement.cluster.ClusterView;
+import io.orthant.server.replica.erasures.ErasureLog;
 import io.orthant.server.replica.range.ImportLanes;
 import io.orthant.server.replica.range.LocalReplicas;
 import io.orthant.server.replica.range.Operation;
@@ -223,6 +224,12 @@ public final class WriteCoordinator {
      */
     public CompletableFuture<Long> applyRestoreStep(long epoch, RestoreStep step, Duration timeout) {
         return submit(new Operation.Restore(epoch, step), WriteOptions.withTimeout(timeout))
+                .thenApply(WriteResult::count);
+    }
+
+    /** Applies {@code step} to every range, and returns the ID of the data set. */
+    public CompletableFuture<Long> changeErasures(ErasureLog.Step step, long value, Duration timeout) {
+        return submit(new Operation.ChangeErasures(step, value), WriteOptions.withTimeout(timeout))
                 .thenApply(WriteResult::count);
     }
 

@@ -1,7 +1,6 @@
 package io.orthant.server.http.parameter;
 
 import com.fasterxml.jackson.core.JsonParser;
-import io.orthant.bitmap.IdInterval;
 import io.orthant.client.api.StreamChange;
 import io.orthant.client.api.StreamChange.ExpectedOffset;
 import io.orthant.client.api.StreamChange.Op;
@@ -51,8 +50,8 @@ public final class StreamChangesReader {
         List<ExpectedOffset> expected = op == Op.ADVANCE ? fields.require(EXPECTED) : List.of();
         long previousId = -1;
         for (ExpectedOffset offset : expected) {
-            if (offset.fromId() <= previousId || Long.numberOfTrailingZeros(offset.fromId()) < IdInterval.CHUNK_BITS) {
-                throw new IllegalArgumentException("each expected from_id must be a higher multiple of 65,536");
+            if (offset.fromId() <= previousId) {
+                throw new IllegalArgumentException("each expected from_id must be above the previous one");
             }
             previousId = offset.fromId();
         }

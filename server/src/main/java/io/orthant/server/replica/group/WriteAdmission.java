@@ -5,6 +5,7 @@ import io.orthant.bitmap.ids.UpdateBatch;
 import io.orthant.bitmap.rows.RowDemand;
 import io.orthant.raft.Leader;
 import io.orthant.raft.RaftLog;
+import io.orthant.server.replica.erasures.ErasureLog;
 import io.orthant.server.replica.limits.LimitExchange.Limits;
 import io.orthant.server.replica.limits.MemoryBudget;
 import io.orthant.server.replica.limits.ProducerBudget;
@@ -105,11 +106,19 @@ final class WriteAdmission {
             return Outcome.LOW_DISK;
         }
         if (leader.isTransferring()
+                || awaitsErasureLog(write.operation())
                 || (importRequest != null && term.getAppliedIndex() < inheritedIndex)
                 || !tryReserveMemory(write.operation())) {
             return Outcome.BUSY;
         }
         return null;
+    }
+
+    private boolean awaitsErasureLog(Operation operation) {
+        byte[] batch = operation.isUpdate() ? operation.findBatch() : null;
+        return batch != null
+                && term.applier().getView().attributes().erasures().isFull()
+                && ErasureLog.hasErasure(UpdateBatch.wrap(batch));
     }
 
     private Decision reserveTagsAndRows(Write write, Limits limits) {

@@ -3,6 +3,8 @@ package io.orthant.server.replica.range;
 import io.orthant.bitmap.IdInterval;
 import io.orthant.client.api.StreamChange;
 import io.orthant.client.api.StreamSegment;
+import io.orthant.server.replica.erasures.ErasureLog;
+import io.orthant.server.replica.erasures.ReplayFence;
 import io.orthant.server.replica.streams.PositionMap;
 import io.orthant.server.replica.tags.TagStep;
 import java.util.List;
@@ -46,6 +48,9 @@ public sealed interface Operation {
 
         @Override
         public @Nullable Operation clipTo(IdInterval interval) {
+            if (step instanceof RestoreStep.LoadErasures load && !interval.overlaps(load.interval())) {
+                return null;
+            }
             return step instanceof RestoreStep.LoadStreams(List<StreamSegment> segments)
                             && segments.stream()
                                     .noneMatch(segment ->
@@ -141,6 +146,14 @@ public sealed interface Operation {
         }
     }
 
+    /** Changes the range's {@link ErasureLog}. Each step is idempotent. */
+    record ChangeErasures(ErasureLog.Step step, long value) implements Operation {
+        @Override
+        public boolean recordsProducer() {
+            return false;
+        }
+    }
+
     /** Returns whether this operation is a client's update, with or without the offsets of a stream. */
     default boolean isUpdate() {
         return this instanceof Update || this instanceof Ingest;
@@ -167,6 +180,10 @@ public sealed interface Operation {
                     case ChangeTags(TagStep.Begin begin) -> begin.operation().estimateEncodedBytes();
                     case ChangeTags(TagStep.Stage stage) -> stage.operation().estimateEncodedBytes();
                     case Restore(long _, RestoreStep.LoadDefinitions(String update)) -> update.length();
+                    case Restore(long _, RestoreStep.LoadErasures load) ->
+                        load.fences().stream()
+                                .mapToLong(ReplayFence::estimateBytes)
+                                .sum();
                     default -> 0;
                 });
     }

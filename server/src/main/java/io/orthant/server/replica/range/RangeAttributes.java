@@ -1,7 +1,9 @@
 package io.orthant.server.replica.range;
 
+import io.orthant.server.replica.erasures.ErasureLog;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 
 /**
  * The small parts of a data range's replicated state. An image stores them as entries of its metadata, without those that have their
@@ -22,7 +24,8 @@ public record RangeAttributes(
         long conversionClockMillis,
         TagRecordExpiry recordExpiry,
         int birthSeconds,
-        String overflowRecords) {
+        String overflowRecords,
+        ErasureLog erasures) {
     /** The conversion clock while entries of release 0.1.0 may follow. */
     public static final long PENDING_CONVERSION = -1;
 
@@ -41,10 +44,11 @@ public record RangeAttributes(
     private static final String EXPIRY_START_KEY = "erasure/start-millis";
     private static final String BIRTH_KEY = "storage/birth-seconds";
     private static final String OVERFLOWS_KEY = "overflows";
+    private static final String ERASURES_KEY = "erasures";
 
     /** Returns the attributes of a new range with {@code fence}. */
     public static RangeAttributes ofFence(RestoreFence fence) {
-        return new RangeAttributes(fence, 0, 0, false, 0, new TagRecordExpiry(0, 0), 0, "");
+        return new RangeAttributes(fence, 0, 0, false, 0, new TagRecordExpiry(0, 0), 0, "", ErasureLog.EMPTY);
     }
 
     /** Removes the attributes from the entries of an image. */
@@ -62,7 +66,8 @@ public record RangeAttributes(
                         : takeNumber(entries, CONVERSION_KEY),
                 new TagRecordExpiry(takeNumber(entries, EXPIRY_ID_KEY), takeNumber(entries, EXPIRY_START_KEY)),
                 Math.toIntExact(takeNumber(entries, BIRTH_KEY)),
-                overflows == null ? "" : overflows);
+                overflows == null ? "" : overflows,
+                ErasureLog.parseText(Objects.requireNonNullElse(entries.remove(ERASURES_KEY), "")));
     }
 
     public RangeAttributes withPendingConversion() {
@@ -74,7 +79,8 @@ public record RangeAttributes(
                 PENDING_CONVERSION,
                 recordExpiry,
                 birthSeconds,
-                overflowRecords);
+                overflowRecords,
+                erasures);
     }
 
     void writeTo(Map<String, String> entries) {
@@ -95,6 +101,10 @@ public record RangeAttributes(
         putNumber(entries, BIRTH_KEY, birthSeconds);
         if (!overflowRecords.isEmpty()) {
             entries.put(OVERFLOWS_KEY, overflowRecords);
+        }
+        String erasureText = erasures.toText();
+        if (!erasureText.isEmpty()) {
+            entries.put(ERASURES_KEY, erasureText);
         }
     }
 

@@ -55,6 +55,7 @@ public record RangeImage(
         return ProducerList.copyOf(producers).getEncodedBytes()
                 + ImageMetadata.copyOf(metadata).getTagBytes()
                 + ImageMetadata.copyOf(metadata).getDefinitions().estimateEncodedBytes()
+                + ImageMetadata.copyOf(metadata).getAttributes().erasures().estimateTextBytes()
                 + StreamTable.getEncodedBytes(ImageMetadata.copyOf(metadata).getPlainEntries());
     }
 

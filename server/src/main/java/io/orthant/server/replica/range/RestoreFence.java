@@ -41,8 +41,10 @@ public record RestoreFence(long claimedEpoch, long endedEpoch, long loadingEpoch
         return switch (step) {
             case RestoreStep.Claim _ -> epoch >= claimedEpoch;
             case RestoreStep.Close _ -> epoch == claimedEpoch && epoch != endedEpoch;
-            case RestoreStep.Load _, RestoreStep.LoadStreams _, RestoreStep.LoadDefinitions _ ->
-                epoch == claimedEpoch && epoch == loadingEpoch;
+            case RestoreStep.Load _,
+                    RestoreStep.LoadStreams _,
+                    RestoreStep.LoadDefinitions _,
+                    RestoreStep.LoadErasures _ -> epoch == claimedEpoch && epoch == loadingEpoch;
             case RestoreStep.Open _ -> epoch == claimedEpoch;
         };
     }
@@ -53,7 +55,10 @@ public record RestoreFence(long claimedEpoch, long endedEpoch, long loadingEpoch
             case RestoreStep.Claim _ -> new RestoreFence(epoch, endedEpoch, loadingEpoch, restoredEpoch, backupHash);
             case RestoreStep.Close close ->
                 new RestoreFence(epoch, endedEpoch, epoch, restoredEpoch, close.backupHash());
-            case RestoreStep.Load _, RestoreStep.LoadStreams _, RestoreStep.LoadDefinitions _ -> this;
+            case RestoreStep.Load _,
+                    RestoreStep.LoadStreams _,
+                    RestoreStep.LoadDefinitions _,
+                    RestoreStep.LoadErasures _ -> this;
             case RestoreStep.Open open -> new RestoreFence(epoch, epoch, NO_EPOCH, open.restoredEpoch(), backupHash);
         };
     }

@@ -1,7 +1,10 @@
 package io.orthant.server.replica.range;
 
+import io.orthant.bitmap.IdInterval;
 import io.orthant.client.api.StreamSegment;
+import io.orthant.server.replica.erasures.ReplayFence;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** What a restore asks of a range, in this order. Each step is idempotent; {@link RestoreFence} decides whether it applies. */
 public sealed interface RestoreStep {
@@ -25,4 +28,14 @@ public sealed interface RestoreStep {
 
     /** Stages an encoded {@code CatalogUpdate}, which takes effect with the loaded data. It is admitted like a {@link Load}. */
     record LoadDefinitions(String update) implements RestoreStep {}
+
+    /**
+     * Adds to the {@code ErasureLog}s of the ranges that overlap {@code interval}. It is admitted like a {@link Load}.
+     *
+     * @param dataSetId null leaves it unchanged
+     */
+    record LoadErasures(
+            IdInterval interval,
+            List<ReplayFence> fences,
+            @Nullable Long dataSetId) implements RestoreStep {}
 }

@@ -17,6 +17,8 @@ import io.orthant.raft.Entry;
 import io.orthant.server.codec.RecordCodec;
 import io.orthant.server.replica.definitions.Catalog;
 import io.orthant.server.replica.definitions.RangeDefinitions;
+import io.orthant.server.replica.erasures.ErasureLog;
+import io.orthant.server.replica.erasures.ReplayFilter;
 import io.orthant.server.replica.range.Command;
 import io.orthant.server.replica.range.ImageMetadata;
 import io.orthant.server.replica.range.Operation;
@@ -106,6 +108,7 @@ public final class RangeState {
     private long conversionClockMillis;
     private TagRecordExpiry recordExpiry;
     private String overflowRecords;
+    private ErasureLog erasures;
 
     public RangeState(RangeImage image, RangeStore store) {
         this.store = store;
@@ -129,6 +132,7 @@ public final class RangeState {
         conversionClockMillis = attributes.conversionClockMillis();
         recordExpiry = attributes.recordExpiry();
         overflowRecords = attributes.overflowRecords();
+        erasures = attributes.erasures();
         store.setBirthSeconds(attributes.birthSeconds());
     }
 
@@ -256,6 +260,8 @@ public final class RangeState {
         producers.advanceClock(elapsedMillis);
         if (producers.getClockMillis() / TagRecordExpiry.CHECK_PERIOD_MILLIS > previousPeriod) {
             recordExpiry = stager.expireRecords(recordExpiry, producers.getClockMillis());
+            erasures =
+                    fence.isOpen() ? erasures.expireFences(producers.getClockMillis() - openingClockMillis) : erasures;
         }
     }
 
@@ -282,6 +288,10 @@ public final class RangeState {
         }
         if (write.operation() instanceof Operation.Ingest ingest) {
             return applyIngest(ingest);
+        }
+        if (write.operation() instanceof Operation.ChangeErasures(ErasureLog.Step step, long value)) {
+            erasures = erasures.applyStep(step, value);
+            return new Result.Completed(Outcome.DONE, descriptor.interval().contains(0) ? erasures.getDataSetId() : 0);
         }
         int order = producers.compareSequence(write.producerId(), write.sequence());
         if (order < 0) {
@@ -332,11 +342,22 @@ public final class RangeState {
         if (batch != null) {
             StreamChange advance = ingest.changes().getFirst();
             boolean isNew = streams.hasExpectedOffsets(advance, interval);
-            count = isNew ? applyOperation(new Operation.Update(batch)) : 0;
+            if (isNew && !erasures.getFilter().isEmpty()) {
+                ReplayFilter.Result filtered =
+                        erasures.getFilter().filterBatch(UpdateBatch.wrap(batch), advance, streams);
+                streams = streams.withSegments(filtered.raisedSegments());
+                isNew = filtered.raisedSegments().isEmpty();
+                count = isNew
+                        ? applyOperation(new Operation.Update(filtered.batch().getBytes()))
+                        : 0;
+            } else if (isNew) {
+                count = applyOperation(new Operation.Update(batch));
+            }
             String source = "stream " + advance.position().epoch() + " " + advance.stream();
             overflows = collectOverflows(source, advance.position().offset(), batch, isNew);
         }
         streams = streams.withChanges(ingest.changes(), interval);
+        erasures = erasures.withoutPassedFences(streams, interval);
         byte[] segments = StreamTable.encodeSegments(streams.listResults(ingest.changes(), interval));
         return new Result.Completed(
                 Outcome.DONE, count, new IngestReply(segments, overflows == null ? new byte[0] : overflows).encode());
@@ -362,6 +383,7 @@ public final class RangeState {
             case Operation.Update(byte[] bytes) -> {
                 UpdateBatch batch = UpdateBatch.wrap(bytes);
                 writeSampler.recordBatch(batch);
+                erasures = erasures.withBatch(batch, store, streams);
                 return stager.applyUpdates(batch);
             }
             case Operation.ChangeTags(TagStep.StageMembers members) -> {
@@ -369,7 +391,11 @@ public final class RangeState {
             }
             case Operation.SaveTag(String tag, String expression) ->
                 store.saveTag(tag, Plan.compile(ExpressionParser.parse(expression)));
-            case Operation.Restore _, Operation.ChangeTags _, Operation.FindUnknownUsers _, Operation.Ingest _ ->
+            case Operation.Restore _,
+                    Operation.ChangeTags _,
+                    Operation.FindUnknownUsers _,
+                    Operation.Ingest _,
+                    Operation.ChangeErasures _ ->
                 throw new IllegalArgumentException(operation + " is not deduplicated");
             case Operation.PutMetadata put
             when StreamTable.isCursorKey(put.key()) -> streams = streams.withCursor(put.key(), put.value());
@@ -399,6 +425,7 @@ public final class RangeState {
             store.setBirthSeconds(birthSeconds);
             stager = new TagStager(stager.getVersions(), store);
             streams = StreamTable.EMPTY;
+            erasures = erasures.withoutRestoredState();
             definitions = definitions.withResolved(RangeDefinitions.RESTORE_ID, false);
         }
         if (step instanceof RestoreStep.Load(byte[] batch)) {
@@ -410,6 +437,9 @@ public final class RangeState {
         }
         if (step instanceof RestoreStep.LoadDefinitions(String update)) {
             definitions = definitions.withStaged(RangeDefinitions.RESTORE_ID, update);
+        }
+        if (step instanceof RestoreStep.LoadErasures load) {
+            erasures = erasures.withRestoredState(load.fences(), load.dataSetId(), descriptor.interval());
         }
         if (!fence.isOpen() && next.isOpen()) {
             openingClockMillis = producers.getClockMillis();
@@ -483,6 +513,8 @@ public final class RangeState {
             rightHalf.store.disownTags();
         }
         streams = streams.clipTo(descriptor.interval());
+        erasures = erasures.clipTo(descriptor.interval());
+        rightHalf.erasures = rightHalf.erasures.clipTo(right.interval());
         return rightHalf;
     }
 
@@ -510,7 +542,8 @@ public final class RangeState {
                 conversionClockMillis,
                 recordExpiry,
                 store.getBirthSeconds(),
-                overflowRecords);
+                overflowRecords,
+                erasures);
     }
 
     private TagImage createTagImage(RangeDescriptor imageDescriptor) {

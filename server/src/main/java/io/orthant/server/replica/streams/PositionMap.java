@@ -130,8 +130,8 @@ public record PositionMap(List<Step> steps) {
         int otherIndex = 0;
         while (index < steps.size() || otherIndex < other.steps.size()) {
             long fromId = Math.min(getFromId(index), other.getFromId(otherIndex));
-            index += getFromId(index) == fromId ? 1 : 0;
-            otherIndex += other.getFromId(otherIndex) == fromId ? 1 : 0;
+            index += index < steps.size() && getFromId(index) == fromId ? 1 : 0;
+            otherIndex += otherIndex < other.steps.size() && other.getFromId(otherIndex) == fromId ? 1 : 0;
             appendStep(
                     combined,
                     fromId,
@@ -148,7 +148,7 @@ public record PositionMap(List<Step> steps) {
                 .allMatch(own -> predicate.test(segment.position(), own.position()));
     }
 
-    /** Steps start at multiples of 65,536, so the highest ID stands for the end. */
+    /** The highest ID also stands for the end. */
     private long getFromId(int index) {
         return index < steps.size() ? steps.get(index).fromId() : Long.MAX_VALUE;
     }

@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * <p>For each user ID, the range has applied exactly the records of a stream below that ID's offset. The offset changes only in the
  * log entry that holds the records' updates, and splits, snapshots and backups copy it with the data. So whatever earlier state a
  * range returns to, its offsets say which records it lacks. The IDs of a range have one position, except after a restore of several
- * ranges into one, until the stream has passed the highest of them.
+ * ranges into one, or with a {@code ReplayFilter}, until the stream has passed the highest of them.
  *
  * <p>A stream is absent (epoch 0) until a seek creates it. Each later seek raises the epoch, which fences the writes of earlier ones.
  */
@@ -255,7 +255,7 @@ public final class StreamTable {
         return segments;
     }
 
-    private PositionMap getPositions(String stream) {
+    public PositionMap getPositions(String stream) {
         int index = findIndex(entries, stream);
         return index < 0 ? PositionMap.ABSENT : entries.get(index).positions();
     }

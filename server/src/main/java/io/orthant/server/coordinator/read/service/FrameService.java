@@ -236,7 +236,7 @@ public final class FrameService {
         PinnedVersion key = new PinnedVersion(interval, view.appliedIndex());
         pins.pinVersion(job.pinId(), key, view.data());
         if (job.computation() instanceof Computation.CheckTags) {
-            pins.pinStreams(job.pinId(), key, view.streams());
+            pins.pinView(job.pinId(), key, view);
         }
     }
 

@@ -7,8 +7,8 @@ import io.orthant.server.coordinator.read.protocol.Message;
 import io.orthant.server.coordinator.read.protocol.PinnedVersion;
 import io.orthant.server.replica.range.LocalReplica;
 import io.orthant.server.replica.range.LocalReplicas;
+import io.orthant.server.replica.range.ReadView;
 import io.orthant.server.replica.range.ViewLease;
-import io.orthant.server.replica.streams.StreamTable;
 import io.orthant.server.runtime.Environment;
 import io.orthant.server.runtime.EventLoop;
 import io.orthant.server.runtime.MemoryPool;
@@ -43,7 +43,7 @@ public final class PinTable {
         final Map<PinnedVersion, RangeVersion> versions = new HashMap<>();
 
         /** The stream positions of each version, if a backup may read it. */
-        final Map<PinnedVersion, StreamTable> streams = new HashMap<>(0);
+        final Map<PinnedVersion, ReadView> views = new HashMap<>(0);
 
         long expiryNanos;
     }
@@ -109,16 +109,16 @@ public final class PinTable {
     }
 
     /** Call it after {@link #pinVersion}. */
-    void pinStreams(long pinId, PinnedVersion key, StreamTable streams) {
+    void pinView(long pinId, PinnedVersion key, ReadView view) {
         Pin pin = pinsById.get(pinId);
         if (pin != null) {
-            pin.streams.put(key, streams);
+            pin.views.put(key, view.withoutData());
         }
     }
 
-    public @Nullable StreamTable takeStreams(long pinId, PinnedVersion key) {
+    public @Nullable ReadView takeView(long pinId, PinnedVersion key) {
         Pin pin = pinsById.get(pinId);
-        return pin == null ? null : pin.streams.remove(key);
+        return pin == null ? null : pin.views.remove(key);
     }
 
     /** The caller must retain the version to use it after the current task of the event loop. */

@@ -1,0 +1,274 @@
+package io.orthant.server.replica.erasures;
+
+import io.orthant.bitmap.IdInterval;
+import io.orthant.bitmap.ids.IdSet;
+import io.orthant.bitmap.ids.IdSets;
+import io.orthant.bitmap.ids.UpdateBatch;
+import io.orthant.bitmap.storage.RangeStore;
+import io.orthant.bitmap.storage.SuppressionList;
+import io.orthant.client.api.StreamSegment;
+import io.orthant.server.codec.RecordCodec;
+import io.orthant.server.replica.streams.StreamTable;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Base64;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The erasures of a range that the backup location does not have yet. Immutable, and part of the replicated state.
+ *
+ * <p>A range records nothing until a backup or a restore gives it the ID of its <em>data set</em>, which names the data through all
+ * clusters that are restored from it. From then on, each erasure is <em>pending</em> from the log entry that applies it until the leader
+ * has written it to the backup location and confirms that. While the pending ones are {@linkplain #isFull full}, further erasures wait.
+ * If the location fails meanwhile, the leader discards them, and a {@link Erasure.Kind#GAP} takes their place.
+ */
+public final class ErasureLog {
+    public static final long NO_DATA_SET = 0;
+    public static final ErasureLog EMPTY = new ErasureLog(NO_DATA_SET, 0, List.of(), Map.of(), 0, ReplayFilter.EMPTY);
+
+    /** About 100,000 string IDs. Every checkpoint logs the pending erasures whole. */
+    private static final long FULL_BYTES = 2 << 20;
+
+    /** A stream that nobody reads again would keep the digests of erased users for good. */
+    private static final long FENCE_LIFETIME_MILLIS = TimeUnit.DAYS.toMillis(30);
+
+    private static final RecordCodec CODEC = new RecordCodec(List.of(Stored.class));
+
+    /** The change that an {@code Operation.ChangeErasures} makes with its value. */
+    public enum Step {
+        /** Changes nothing. As for each step, the count of the first range's reply is its data set's ID. */
+        READ_DATA_SET,
+        /** Starts to record erasures for the data set with that ID. */
+        SET_DATA_SET,
+        /** The backup location has the erasures up to that sequence. */
+        CONFIRM,
+        /** The erasures up to that sequence become a gap. */
+        DISCARD
+    }
+
+    /** The encoding in images and backups. */
+    record Stored(long dataSetId, long lastSequence, List<Erasure> pending, List<ReplayFence> fences) {}
+
+    private final long dataSetId;
+    private final long lastSequence;
+    private final List<Erasure> pending;
+
+    /** The offsets at the last pending erasure. */
+    private final Map<String, Long> lastOffsets;
+
+    private final long pendingBytes;
+    private final ReplayFilter filter;
+
+    private ErasureLog(
+            long dataSetId,
+            long lastSequence,
+            List<Erasure> pending,
+            Map<String, Long> lastOffsets,
+            long pendingBytes,
+            ReplayFilter filter) {
+        this.dataSetId = dataSetId;
+        this.lastSequence = lastSequence;
+        this.pending = pending;
+        this.lastOffsets = lastOffsets;
+        this.pendingBytes = pendingBytes;
+        this.filter = filter;
+    }
+
+    public static ErasureLog decode(byte[] bytes) {
+        Stored stored = (Stored) CODEC.decode(ByteBuffer.wrap(bytes));
+        ReplayFilter filter = ReplayFilter.EMPTY.withFences(stored.fences, IdInterval.ALL);
+        return new ErasureLog(stored.dataSetId, stored.lastSequence, List.of(), Map.of(), 0, filter)
+                .withPending(stored.pending);
+    }
+
+    /** Reads the result of {@link #toText}. */
+    public static ErasureLog parseText(String text) {
+        return text.isEmpty() ? EMPTY : decode(Base64.getDecoder().decode(text));
+    }
+
+    public byte[] encode() {
+        return CODEC.encode(new Stored(dataSetId, lastSequence, pending, filter.listFences()));
+    }
+
+    /** Returns the empty text for a range that has never recorded an erasure. */
+    public String toText() {
+        return dataSetId == NO_DATA_SET && lastSequence == 0 && filter.isEmpty()
+                ? ""
+                : Base64.getEncoder().encodeToString(encode());
+    }
+
+    public long getDataSetId() {
+        return dataSetId;
+    }
+
+    public long getLastSequence() {
+        return lastSequence;
+    }
+
+    /** The first one has the offsets of all streams. */
+    public List<Erasure> listPending() {
+        return pending;
+    }
+
+    public long getPendingBytes() {
+        return pendingBytes;
+    }
+
+    /** Returns about the size of {@link #toText}. */
+    public long estimateTextBytes() {
+        return (pendingBytes
+                        + filter.listFences().stream()
+                                .mapToLong(ReplayFence::estimateBytes)
+                                .sum())
+                * 4
+                / 3;
+    }
+
+    public boolean isFull() {
+        return pendingBytes >= FULL_BYTES;
+    }
+
+    public ReplayFilter getFilter() {
+        return filter;
+    }
+
+    public ErasureLog withRestoredState(List<ReplayFence> fences, @Nullable Long restoredId, IdInterval interval) {
+        return withFilter(filter.withFences(fences, interval))
+                .withDataSetId(restoredId == null ? dataSetId : restoredId);
+    }
+
+    /** Returns the log after a restore that was given up. */
+    public ErasureLog withoutRestoredState() {
+        return withFilter(ReplayFilter.EMPTY).withDataSetId(NO_DATA_SET);
+    }
+
+    public ErasureLog withoutPassedFences(StreamTable streams, IdInterval interval) {
+        return filter.isEmpty() ? this : withFilter(filter.withoutPassedFences(streams, interval));
+    }
+
+    /** @param restoredMillis the time since the restore */
+    public ErasureLog expireFences(long restoredMillis) {
+        return filter.isEmpty() || restoredMillis < FENCE_LIFETIME_MILLIS ? this : withFilter(ReplayFilter.EMPTY);
+    }
+
+    private ErasureLog withFilter(ReplayFilter newFilter) {
+        return new ErasureLog(dataSetId, lastSequence, pending, lastOffsets, pendingBytes, newFilter);
+    }
+
+    private ErasureLog withDataSetId(long newId) {
+        return new ErasureLog(newId, lastSequence, pending, lastOffsets, pendingBytes, filter);
+    }
+
+    /** Returns the part of one half of a split. */
+    public ErasureLog clipTo(IdInterval interval) {
+        return withFilter(ReplayFilter.EMPTY.withFences(filter.listFences(), interval))
+                .withPending(pending.stream()
+                        .map(erasure -> erasure.clipTo(interval))
+                        .toList());
+    }
+
+    /** Returns what a backup holds: the last sequence and the fences. */
+    public ErasureLog withoutPending() {
+        return withPending(List.of());
+    }
+
+    public ErasureLog applyStep(Step step, long value) {
+        return switch (step) {
+            case READ_DATA_SET -> this;
+            case SET_DATA_SET -> withDataSetId(value);
+            case CONFIRM -> withPending(listPendingAfter(value));
+            case DISCARD -> {
+                List<Erasure> remaining = listPendingAfter(value);
+                if (remaining.size() < pending.size()) {
+                    remaining.addFirst(new Erasure(value, Erasure.Kind.GAP, new byte[0], Map.of()));
+                }
+                yield withPending(remaining);
+            }
+        };
+    }
+
+    /** Records the erasures of a batch that is about to be applied to {@code store}, whose streams have not advanced yet. */
+    public ErasureLog withBatch(UpdateBatch batch, RangeStore store, StreamTable streams) {
+        if (dataSetId == NO_DATA_SET || !hasErasure(batch)) {
+            return this;
+        }
+        Map<String, Long> offsets = new TreeMap<>();
+        for (StreamSegment segment : streams.listSegments("", IdInterval.ALL)) {
+            offsets.merge(segment.stream(), segment.position().offset(), Math::max);
+        }
+        // A stream that was deleted since counts as unread.
+        lastOffsets.keySet().forEach(stream -> offsets.putIfAbsent(stream, 0L));
+        Map<String, Long> changedOffsets = new TreeMap<>(offsets);
+        changedOffsets.entrySet().removeAll(lastOffsets.entrySet());
+        List<Erasure> combined = new ArrayList<>(pending);
+        long sequence = lastSequence;
+        long byteCount = pendingBytes;
+        for (UpdateBatch.Cursor update = batch.openCursor(); update.next(); ) {
+            if (isErasure(update.getKind())) {
+                combined.add(createErasure(++sequence, update, store, changedOffsets));
+                byteCount += combined.getLast().estimateBytes();
+                changedOffsets = Map.of();
+            }
+        }
+        return new ErasureLog(dataSetId, sequence, combined, offsets, byteCount, filter);
+    }
+
+    public static boolean hasErasure(UpdateBatch batch) {
+        for (UpdateBatch.Cursor update = batch.openCursor(); update.next(); ) {
+            if (isErasure(update.getKind())) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private static boolean isErasure(UpdateBatch.Kind kind) {
+        return kind.deletesUsers() || kind == UpdateBatch.Kind.UNSUPPRESS_USERS;
+    }
+
+    private static Erasure createErasure(
+            long sequence, UpdateBatch.Cursor update, RangeStore store, Map<String, Long> offsets) {
+        IdSet userIds = IdSets.collect(update.getIds());
+        return switch (update.getKind()) {
+            case SUPPRESS_USERS -> new Erasure(sequence, Erasure.Kind.SUPPRESS, userIds.toBytes(), offsets);
+            case UNSUPPRESS_USERS -> {
+                IdSet digests = UserDigests.computeDigests(SuppressionList.selectUsers(store.getVersion(), userIds));
+                yield new Erasure(sequence, Erasure.Kind.UNSUPPRESS, digests.toBytes(), offsets);
+            }
+            default ->
+                new Erasure(
+                        sequence,
+                        Erasure.Kind.DELETE,
+                        UserDigests.computeDigests(userIds).toBytes(),
+                        offsets);
+        };
+    }
+
+    /** The first result takes over the offsets of the erasures before it. */
+    private List<Erasure> listPendingAfter(long sequence) {
+        Map<String, Long> offsets = new TreeMap<>();
+        List<Erasure> remaining = new ArrayList<>();
+        for (Erasure erasure : pending) {
+            if (!remaining.isEmpty()) {
+                remaining.add(erasure);
+                continue;
+            }
+            offsets.putAll(erasure.changedOffsets());
+            if (erasure.sequence() > sequence) {
+                remaining.add(new Erasure(erasure.sequence(), erasure.kind(), erasure.ids(), offsets));
+            }
+        }
+        return remaining;
+    }
+
+    private ErasureLog withPending(List<Erasure> erasures) {
+        Map<String, Long> offsets = new TreeMap<>();
+        erasures.forEach(erasure -> offsets.putAll(erasure.changedOffsets()));
+        long byteCount = erasures.stream().mapToLong(Erasure::estimateBytes).sum();
+        return new ErasureLog(dataSetId, lastSequence, erasures, offsets, byteCount, filter);
+    }
+}
