@@ -5,6 +5,8 @@ import static io.orthant.bitmap.ids.IdSet.CHUNK_SIZE;
 import static io.orthant.bitmap.ids.IdSet.MAX_ARRAY_CARDINALITY;
 import static io.orthant.bitmap.ids.IdSet.WORD_COUNT;
 
+import io.orthant.bitmap.IdInterval;
+
 /** Encodes one chunk as a block of an {@link IdSet}. An empty chunk has no block. */
 final class IdBlockEncoder {
     private IdBlockEncoder() {}
@@ -66,6 +68,15 @@ final class IdBlockEncoder {
             sink.writeChar(values[index]);
         }
         sink.writeBytes(strings.getArray(), 0, strings.getSize());
+    }
+
+    /** Writes the length of the block that has only {@code userId}, as a varint, and then that block. */
+    static void writeSingleId(ByteSink sink, long userId) {
+        int lengthOffset = sink.getSize();
+        sink.writeByte(0);
+        writeHeader(sink, userId >>> IdInterval.CHUNK_BITS, 1);
+        sink.writeChar((int) userId);
+        sink.getArray()[lengthOffset] = (byte) (sink.getSize() - lengthOffset - 1);
     }
 
     static void writeHeader(ByteSink sink, long chunkIndex, int count) {

@@ -407,7 +407,8 @@ public final class UpdateBatch {
         }
 
         public Builder append(Kind kind, String tag, IdSet ids) {
-            writeKindAndTag(kind, tag.getBytes(UTF_8));
+            byte[] utf8Tag = tag.getBytes(UTF_8);
+            writeKindAndTag(kind, utf8Tag, 0, utf8Tag.length);
             writeIds(ids.toBytes(), 0, ids.getByteCount(), ids.getCardinality());
             return this;
         }
@@ -419,6 +420,17 @@ public final class UpdateBatch {
 
         /** Like {@link #append(Kind, String, long[], int)}, for a caller that has the name in UTF-8 already. */
         public Builder append(Kind kind, byte[] utf8Tag, long[] userIds, int count) {
+            return append(kind, utf8Tag, 0, utf8Tag.length, userIds, count);
+        }
+
+        /** Likewise, for a name that is a part of {@code bytes}. */
+        public Builder append(Kind kind, byte[] bytes, int tagOffset, int tagLength, long[] userIds, int count) {
+            writeKindAndTag(kind, bytes, tagOffset, tagLength);
+            if (count == 1 && userIds[0] >= 0) {
+                IdBlockEncoder.writeSingleId(sink, userIds[0]);
+                pairCount++;
+                return this;
+            }
             if (idBuilder == null) {
                 idBuilder = new IdSet.Builder();
             }
@@ -428,7 +440,6 @@ public final class UpdateBatch {
                 idBuilder.add(userIds[index]);
             }
             ByteSink blocks = idBuilder.finishBlocks();
-            writeKindAndTag(kind, utf8Tag);
             writeIds(blocks.getArray(), 0, blocks.getSize(), idBuilder.getCardinality());
             return this;
         }
@@ -549,17 +560,21 @@ public final class UpdateBatch {
             sink.writeLong(0);
         }
 
-        private void writeKindAndTag(Kind kind, byte[] utf8Tag) {
+        private void writeKindAndTag(Kind kind, byte[] bytes, int tagOffset, int tagLength) {
             if (kind.hasArgument()) {
                 throw new IllegalArgumentException("kind " + kind + " needs values or a prefix");
             }
-            writeHead(kind, utf8Tag);
+            writeHead(kind, bytes, tagOffset, tagLength);
         }
 
         private void writeHead(Kind kind, byte[] utf8Tag) {
+            writeHead(kind, utf8Tag, 0, utf8Tag.length);
+        }
+
+        private void writeHead(Kind kind, byte[] bytes, int tagOffset, int tagLength) {
             sink.writeByte(kind.ordinal());
-            sink.writeVarint(utf8Tag.length);
-            sink.writeBytes(utf8Tag, 0, utf8Tag.length);
+            sink.writeVarint(tagLength);
+            sink.writeBytes(bytes, tagOffset, tagLength);
         }
 
         private void writeIds(byte[] blocks, int offset, int length, long idCount) {

@@ -14,42 +14,63 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the {@code updates} array straight into a batch, with no object per update. */
 final class UpdatesReader {
-    private static final int MAX_PAIR_COUNT = 1_000_000;
+    /** The reader of the field {@code updates}. */
+    record FieldReader(Supplier<IdScheme> scheme) implements Field.ValueReader<Updates> {
+        @Override
+        public Updates readValue(JsonParser parser) throws IOException {
+            return readUpdates(parser, scheme.get());
+        }
+    }
+
+    static final int MAX_PAIR_COUNT = 1_000_000;
     private static final List<String> FIELD_NAMES = List.of("op", "tag", "user_ids", "suppress", "values", "prefix");
 
-    private final JsonParser parser;
+    private final UpdateBatch.Builder batch = new UpdateBatch.Builder();
     private final IdScheme scheme;
     private final List<StringId> stringIds = new ArrayList<>();
     private long[] userIds = new long[16];
     private int pairCount;
     private int deletedIdCount;
 
-    private UpdatesReader(JsonParser parser, IdScheme scheme) {
-        this.parser = parser;
+    UpdatesReader(IdScheme scheme) {
         this.scheme = scheme;
     }
 
     static Updates readUpdates(JsonParser parser, IdScheme scheme) throws IOException {
         JsonValues.expectToken(parser, JsonToken.START_ARRAY, "an array");
-        UpdatesReader reader = new UpdatesReader(parser, scheme);
-        UpdateBatch.Builder batch = new UpdateBatch.Builder();
+        UpdatesReader reader = new UpdatesReader(scheme);
         while (parser.nextToken() != JsonToken.END_ARRAY) {
-            reader.readUpdate(batch);
+            reader.readUpdate(parser);
         }
-        return new Updates(batch.build(), reader.pairCount, reader.deletedIdCount);
+        return reader.finishUpdates();
     }
 
     static IdSet readUserIds(JsonParser parser, IdScheme scheme) throws IOException {
-        UpdatesReader reader = new UpdatesReader(parser, scheme);
-        return reader.takeIds(reader.readIds());
+        UpdatesReader reader = new UpdatesReader(scheme);
+        return reader.takeIds(reader.readIds(parser));
     }
 
-    private void readUpdate(UpdateBatch.Builder batch) throws IOException {
+    Updates finishUpdates() {
+        return new Updates(batch.build(), pairCount, deletedIdCount);
+    }
+
+    /** Checks the limit of pairs, and returns the batch to which the caller may append them. */
+    UpdateBatch.Builder countPairs(int addedCount) {
+        pairCount += addedCount;
+        if (pairCount > MAX_PAIR_COUNT) {
+            throw new OrthantException(
+                    ErrorCode.LIMIT_EXCEEDED, "the limit is " + MAX_PAIR_COUNT + " user IDs in one request");
+        }
+        return batch;
+    }
+
+    void readUpdate(JsonParser parser) throws IOException {
         JsonValues.expectToken(parser, JsonToken.START_OBJECT, "an object");
         UpdateBatch.Kind kind = null;
         String tag = null;
@@ -72,11 +93,11 @@ final class UpdatesReader {
                 continue;
             }
             switch (name) {
-                case "op" -> kind = readKind();
+                case "op" -> kind = readKind(parser);
                 case "tag" -> tag = JsonValues.readTag(parser);
-                case "user_ids" -> idCount = readIds();
+                case "user_ids" -> idCount = readIds(parser);
                 case "suppress" -> suppresses = JsonValues.readBoolean(parser);
-                case "values" -> values = readValues();
+                case "values" -> values = readValues(parser);
                 case "prefix" -> prefix = JsonValues.readPrefix(parser);
                 default -> throw new AssertionError("no reader for the field " + name);
             }
@@ -146,7 +167,7 @@ final class UpdatesReader {
         return pairs;
     }
 
-    private long[] readValues() throws IOException {
+    private static long[] readValues(JsonParser parser) throws IOException {
         JsonValues.expectToken(parser, JsonToken.START_ARRAY, "an array");
         LongStream.Builder values = LongStream.builder();
         for (int count = 1; parser.nextToken() != JsonToken.END_ARRAY; count++) {
@@ -159,7 +180,7 @@ final class UpdatesReader {
         return values.build().toArray();
     }
 
-    private UpdateBatch.Kind readKind() throws IOException {
+    private static UpdateBatch.Kind readKind(JsonParser parser) throws IOException {
         return switch (parser.getText()) {
             case "add" -> UpdateBatch.Kind.ADD;
             case "remove" -> UpdateBatch.Kind.REMOVE;
@@ -174,15 +195,12 @@ final class UpdatesReader {
     }
 
     /** Fills {@code stringIds} or {@code userIds}, and returns the number of elements in the latter. */
-    private int readIds() throws IOException {
+    private int readIds(JsonParser parser) throws IOException {
         JsonValues.expectToken(parser, JsonToken.START_ARRAY, "an array");
         int idCount = 0;
         stringIds.clear();
         while (parser.nextToken() != JsonToken.END_ARRAY) {
-            if (++pairCount > MAX_PAIR_COUNT) {
-                throw new OrthantException(
-                        ErrorCode.LIMIT_EXCEEDED, "the limit is " + MAX_PAIR_COUNT + " user IDs in one request");
-            }
+            countPairs(1);
             if (scheme.hasStrings()) {
                 stringIds.add(scheme.readStringId(parser));
                 continue;
