@@ -14,7 +14,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>The <em>form</em> of a name is its text without the values of its numbers. Two bounds of one form select the tags of that form,
  * compared at the precision of the bounds: a tag may go on after their last number, as a day does after a month, and may omit
- * their {@link #OPTIONAL_TAIL}. A fraction is part of its number, so 200.05 lies above 200.
+ * their {@link #OPTIONAL_TAIL}. A fraction is part of its number, so 200.05 lies above 200. Where
+ * the bounds differ only in their last number, a comma before three digits separates thousands, as it does in an import.
  */
 public final class TagBounds {
     private static final Pattern NUMBER = Pattern.compile("[0-9]+");
@@ -38,6 +39,8 @@ public final class TagBounds {
     /** What bounds of different forms may differ in: neither a number nor the end of a prefix. */
     private static final Pattern WORDS = Pattern.compile("[^0-9:=/_]*");
 
+    private static final Pattern GROUPED_NUMBER = Pattern.compile("[1-9][0-9]{0,2}(,[0-9]{3})+(?![0-9])");
+
     private final byte[] lowest;
     private final byte[] highest;
 
@@ -49,7 +52,18 @@ public final class TagBounds {
 
     private final int numbersLength;
 
-    private TagBounds(byte[] lowest, byte[] highest, String form) {
+    /** The text before the last number of both bounds, or null if they differ there. */
+    private final @Nullable String amountPrefix;
+
+    /** Below {@link #lowest} if a selected name can sort there because of its thousands separators. */
+    private final byte[] lowestGrouped;
+
+    private TagBounds(byte[] lowest, byte[] highest, String form, @Nullable String amountPrefix) {
+        this.amountPrefix = amountPrefix;
+        byte[] first = (amountPrefix + "1").getBytes(UTF_8);
+        boolean reachesThousands = amountPrefix != null
+                && TagNames.compareNaturally((amountPrefix + "1000").getBytes(UTF_8), highest) <= 0;
+        lowestGrouped = reachesThousands && TagNames.compareNaturally(first, lowest) < 0 ? first : lowest;
         this.lowest = lowest;
         this.highest = highest;
         this.form = form.getBytes(UTF_8);
@@ -68,12 +82,20 @@ public final class TagBounds {
         byte[] highest = Arrays.copyOf(lastNumbers, lastNumbers.length + 1);
         highest[lastNumbers.length] = (byte) 0xFF;
         return new TagBounds(
-                removeTrailingText(first.substring(0, tailIndex) + tail).getBytes(UTF_8), highest, first);
+                removeTrailingText(first.substring(0, tailIndex) + tail).getBytes(UTF_8),
+                highest,
+                first,
+                findAmountPrefix(first).equals(findAmountPrefix(last)) ? findAmountPrefix(first) : null);
+    }
+
+    private static String findAmountPrefix(String name) {
+        return name.substring(
+                0, NUMBER.matcher(name).results().toList().getLast().start());
     }
 
     /** Selects every name from {@code first} through {@code last}, whatever its form. */
     static TagBounds ofAllNames(String first, String last) {
-        return new TagBounds(first.getBytes(UTF_8), last.getBytes(UTF_8), "");
+        return new TagBounds(first.getBytes(UTF_8), last.getBytes(UTF_8), "", null);
     }
 
     /** Returns why the range from {@code first} to {@code last} cannot mean what it would select, or null. */
@@ -104,7 +126,7 @@ public final class TagBounds {
 
     /** The caller must not change the result. */
     public byte[] getLowest() {
-        return lowest;
+        return lowestGrouped;
     }
 
     /** The caller must not change the result. */
@@ -114,6 +136,27 @@ public final class TagBounds {
 
     /** Returns whether a UTF-8 name between {@link #getLowest} and {@link #getHighest} is selected. */
     public boolean hasForm(byte[] name) {
+        if (amountPrefix == null) {
+            return hasPlainForm(name);
+        }
+        byte[] plainName = removeThousandsSeparators(name, amountPrefix);
+        return TagNames.compareNaturally(plainName, lowest) >= 0
+                && TagNames.compareNaturally(plainName, highest) <= 0
+                && hasPlainForm(plainName);
+    }
+
+    private static byte[] removeThousandsSeparators(byte[] name, String prefix) {
+        String text = new String(name, UTF_8);
+        if (text.indexOf(',') < 0 || !text.startsWith(prefix)) {
+            return name;
+        }
+        Matcher number = GROUPED_NUMBER.matcher(text).region(prefix.length(), text.length());
+        return number.lookingAt()
+                ? (prefix + number.group().replace(",", "") + text.substring(number.end())).getBytes(UTF_8)
+                : name;
+    }
+
+    private boolean hasPlainForm(byte[] name) {
         int nameIndex = 0;
         for (int index = 0; index < form.length; ) {
             boolean isNumber = TagNames.isDigit(form[index]);

@@ -1,6 +1,5 @@
 package io.orthant.bitmap.expression;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -14,10 +13,8 @@ import io.orthant.bitmap.storage.RangeStore;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Which tags a tag range selects, and which bounds are refused. */
 class TagRangeTest {
@@ -27,6 +24,9 @@ class TagRangeTest {
             age:25 TO age:99                          | age:65+                                     | age:18
             spend:0 TO spend:200                      | spend:0.5 spend:199.99 spend:200 spend:200.00 | spend:200.05 spend:200,5 spend:-250.00 spend:2000
             spend:200 TO spend:999                    | spend:200.0 spend:200.05                    | spend:199.99 spend:999.01
+            spend:1 TO spend:10                       | spend:1,5 spend:2,50 spend:1,5000           | spend:1,500 spend:10,000.50
+            spend:500 TO spend:2000                   | spend:500 spend:1,500 spend:1,999.99 spend:2,000 | spend:1 spend:499 spend:1,5 spend:2,000.01 spend:600,000
+            spend:0 TO spend:1500000                  | spend:0,500 spend:999,999 spend:1,500,000   | spend:1,500,001
             w:1kg TO w:5kg                            | w:1kg w:1.5kg w:5.0kg                       | w:0.5kg w:5.5kg w:3lb w:3kgs w:3
             d:2026-12-11 TO d:2027-01-09              | d:2026-12-11 d:2027-1-9 d:2027-01-09T10:30  | d:2027-01 d:2027 d:2026-W52 d:2027-01-10
             d:2027-01 TO d:2027-03                    | d:2027-01-01 d:2027-03 d:2027-03-31         | d:2026-12-31 d:2027-04-01
@@ -85,13 +85,6 @@ class TagRangeTest {
     })
     void acceptsBoundsThatOnlyResembleADateWithItsYearLast(String first, String last) {
         assertThat(TagBounds.findProblem(first, last)).isNull();
-    }
-
-    @Test
-    @ExpectedToFail(value = "a comma is read as a decimal separator", withExceptions = AssertionError.class)
-    void omitsANumberWithAThousandsSeparatorAboveTheLastBound() {
-        assertThat(TagBounds.of("spend:1", "spend:10").hasForm("spend:1,500".getBytes(UTF_8)))
-                .isFalse();
     }
 
     private static List<String> selectTags(Expression range, List<String> tags) {
