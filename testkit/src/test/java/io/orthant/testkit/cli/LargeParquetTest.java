@@ -78,6 +78,6 @@ class LargeParquetTest {
         Shell limited = new Shell(directory, Shell.CHECKOUT);
         limited.setVariable("ORTHANT_URL", cluster.getUrls().getFirst());
         limited.setVariable("ORTHANT_JAVA_OPTS", "-Xmx" + heap);
-        return limited.tryOrthant("import", TABLES.resolve("large.parquet"), "--tag-columns", "block");
+        return limited.tryOrthant("import", TABLES.resolve("large.parquet"), "--tag-columns", "block", "--append");
     }
 }

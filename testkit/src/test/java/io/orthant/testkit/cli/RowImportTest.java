@@ -79,6 +79,23 @@ class RowImportTest {
     }
 
     @Test
+    void changedRowsNeedAMode() throws IOException {
+        Files.writeString(directory.resolve("first.csv"), "user_id,home town\n1,Bonn\n2,Bonn\n");
+        Files.writeString(directory.resolve("changes.csv"), "user_id,home town\n1,Lyon\n");
+        shell.runOrthant("import", "first.csv", "--tag-columns", "home town");
+
+        assertThat(shell.tryOrthant("import", "changes.csv", "--tag-columns", "home town")
+                        .errors())
+                .contains("2 users have one tag", "--upsert", "nothing was imported");
+        assertThat(client.listTags("home town:", null, 10).tags()).hasSize(1);
+
+        shell.runOrthant("import", "changes.csv", "--tag-columns", "home town", "--append");
+        assertThat(client.count("'home town:Bonn' AND 'home town:Lyon'")).isEqualTo(1);
+        // The column now has several tags per user, so a further row is no longer ambiguous.
+        shell.runOrthant("import", "first.csv", "--tag-columns", "home town");
+    }
+
+    @Test
     void replaceDiscardsTheValuesOfOtherUsers() {
         TableColumns columns =
                 TableColumns.parse(null, "plan").withRules(RowRules.ofProfiles(List.of("score"), false, null));

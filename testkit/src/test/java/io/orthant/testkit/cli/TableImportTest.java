@@ -112,7 +112,7 @@ class TableImportTest {
     @Test
     void givesAWholeNumberOrADateOneTagWhateverItsTypeAndQuoting() throws IOException {
         shell.runScript("printf 'user_id,amount\\n4,34.0\\n5,\"34.0\"' | $ORTHANT import - --tag-columns amount");
-        shell.runScript("$ORTHANT import $TABLES/spellings.parquet --tag-columns amount,local,utc");
+        shell.runScript("$ORTHANT import $TABLES/spellings.parquet --tag-columns amount,local,utc --append");
 
         assertThat(listUsers("amount:34")).containsExactly(3, 4, 5);
         assertThat(listUsers("ANY(amount:0 TO amount:34)")).containsExactly(1, 2, 3, 4, 5);
@@ -135,11 +135,11 @@ class TableImportTest {
     @ParameterizedTest
     @CsvSource(delimiter = '#', quoteCharacter = '`', textBlock = """
             $ORTHANT import $TABLES/users.parquet --id-column uid --tag-columns country --replace # no column
-            $ORTHANT import $TABLES/users.parquet --tag-columns gender # --id-column
+            $ORTHANT import $TABLES/users.parquet --tag-columns gender --append # --id-column
             $ORTHANT import $TABLES/users.parquet --tag a # has no column "user_id"
             $ORTHANT delete-users --file $TABLES/users.parquet # has no column "user_id"
             $ORTHANT import $TABLES/users.parquet --id-column uid --value-columns devices # is a list
-            $ORTHANT import $TABLES/users.parquet --id-column uid --tag-columns age,Age # must be different
+            $ORTHANT import $TABLES/users.parquet --id-column uid --tag-columns age,Age --append # must be different
             $ORTHANT import $TABLES/types.parquet --id-column rounded --tag-columns uid # scientific notation
             $ORTHANT import $TABLES/types.parquet --id-column huge --tag-columns uid # above the largest ID
             $ORTHANT import $TABLES/deleted.parquet --id-column uid --tag-columns plan # suggests a removal
@@ -155,7 +155,7 @@ class TableImportTest {
             mkdir rows; echo 1001,25 > rows/0.csv; echo 1002,31 > rows/1.csv; $ORTHANT import rows --tag a --replace # one row of a table
             head -c 9000 $TABLES/pairs.parquet | $ORTHANT import - # damaged
             head -c -9 $TABLES/pairs.csv.zst | $ORTHANT import - # cannot read
-            printf 'user_id,age\\n1,200' > 0.csv; printf 'user_id,age\\nx,200' > 1.csv; $ORTHANT import [01].csv --tag-columns age # 1.csv: line 2
+            printf 'user_id,age\\n1,200' > 0.csv; printf 'user_id,age\\nx,200' > 1.csv; $ORTHANT import [01].csv --append --tag-columns age # 1.csv: line 2
             echo user_id,age | $ORTHANT import - --tag-columns age --replace # --allow-empty
             """)
     void refusesBadInputAndChangesNothing(String command, String expectedError) throws IOException {

@@ -3,6 +3,7 @@ package io.orthant.cli.command.write;
 import io.orthant.bitmap.expression.TagNames;
 import io.orthant.cli.command.support.ConnectionOptions;
 import io.orthant.cli.command.support.Terminal;
+import io.orthant.cli.importing.AttributeCheck;
 import io.orthant.cli.importing.BulkImport;
 import io.orthant.cli.importing.prefix.PrefixReplace;
 import io.orthant.cli.importing.source.ImportSettings;
@@ -77,6 +78,11 @@ public final class ImportCommand implements Callable<Integer> {
     private boolean replaces;
 
     @Option(
+            names = "--append",
+            description = "Add to the tags of --tag-columns, also if that gives users a second one.")
+    private boolean appends;
+
+    @Option(
             names = "--replace-prefix",
             paramLabel = "PREFIX",
             description =
@@ -133,6 +139,12 @@ public final class ImportCommand implements Callable<Integer> {
         if (prefix != null && (replaces || isInOrder)) {
             throw new IllegalArgumentException("--replace-prefix excludes --replace and --in-order");
         }
+        boolean setsTags = replaces || prefix != null || columns.rules().upserts();
+        if (appends && (setsTags || !columns.hasTagColumns())) {
+            throw new IllegalArgumentException(
+                    "--append needs --tag-columns, and excludes --upsert, --replace and --replace-prefix");
+        }
+        boolean lacksMode = columns.hasTagColumns() && !setsTags && !appends;
         boolean isInteractive = Terminal.isInteractive();
         String lineStart = isInteractive ? "\r\u001B[K" : "";
         if (isInOrder) {
@@ -145,6 +157,9 @@ public final class ImportCommand implements Callable<Integer> {
                 PrefixReplace replace = prefix == null
                         ? null
                         : new PrefixReplace(client, settings, prefix, getProgressDirectory(), warnings)) {
+            if (lacksMode) {
+                AttributeCheck.checkPlainAdd(client, columns);
+            }
             BulkImport bulkImport = new BulkImport(client, settings, warnings);
             Supplier<String> progress = () -> replace == null
                     ? describe(bulkImport.getProgress())
@@ -167,7 +182,7 @@ public final class ImportCommand implements Callable<Integer> {
                         || bulkImport.getProgress().pairCount() > 0) {
                     System.err.println(lineStart + "Stopped at " + progress.get()
                             + (replace == null
-                                    ? ". Repeating the import is safe."
+                                    ? ". Repeating the import" + (lacksMode ? " with --append" : "") + " is safe."
                                     : ". Repeat the command to continue."));
                 }
                 throw e;
