@@ -28,7 +28,7 @@ paths:
           application/json:
             schema:
               allOf:
-                - $ref: "#/components/schemas/QueryFields"
+                - $ref: "#/components/schemas/ReportFields"
                 - type: object
                   required: [expression]
                   properties:
@@ -39,6 +39,31 @@ paths:
           content:
             application/json:
               schema: { $ref: "#/components/schemas/Count" }
+            text/csv:
+              schema: { type: string }
+        default: { $ref: "#/components/responses/Problem" }
+    get:
+      operationId: countByUrl
+      tags: [Queries]
+      summary: The same as the POST, for a spreadsheet or a BI tool
+      x-role: count
+      parameters:
+        - { name: expression, in: query, required: true, schema: { type: string } }
+        - $ref: "#/components/parameters/Format"
+        - $ref: "#/components/parameters/Today"
+        - $ref: "#/components/parameters/FromId"
+        - $ref: "#/components/parameters/ToId"
+        - $ref: "#/components/parameters/AllowUnknownTags"
+        - $ref: "#/components/parameters/TimeoutMs"
+        - $ref: "#/components/parameters/IdsAsStrings"
+      responses:
+        "200":
+          description: Success.
+          content:
+            application/json:
+              schema: { $ref: "#/components/schemas/Count" }
+            text/csv:
+              schema: { type: string }
         default: { $ref: "#/components/responses/Problem" }
 
   /v1/counts:
@@ -53,7 +78,7 @@ paths:
           application/json:
             schema:
               allOf:
-                - $ref: "#/components/schemas/QueryFields"
+                - $ref: "#/components/schemas/ReportFields"
                 - type: object
                   required: [expressions]
                   properties:
@@ -64,6 +89,31 @@ paths:
           content:
             application/json:
               schema: { $ref: "#/components/schemas/Counts" }
+            text/csv:
+              schema: { type: string }
+        default: { $ref: "#/components/responses/Problem" }
+    get:
+      operationId: countAllByUrl
+      tags: [Queries]
+      summary: The same as the POST, for a spreadsheet or a BI tool
+      x-role: count
+      parameters:
+        - { name: expressions, in: query, required: true, schema: { type: array, items: { type: string } } }
+        - $ref: "#/components/parameters/Format"
+        - $ref: "#/components/parameters/Today"
+        - $ref: "#/components/parameters/FromId"
+        - $ref: "#/components/parameters/ToId"
+        - $ref: "#/components/parameters/AllowUnknownTags"
+        - $ref: "#/components/parameters/TimeoutMs"
+        - $ref: "#/components/parameters/IdsAsStrings"
+      responses:
+        "200":
+          description: Success.
+          content:
+            application/json:
+              schema: { $ref: "#/components/schemas/Counts" }
+            text/csv:
+              schema: { type: string }
         default: { $ref: "#/components/responses/Problem" }
 
   /v1/overlap:
@@ -78,7 +128,7 @@ paths:
           application/json:
             schema:
               allOf:
-                - $ref: "#/components/schemas/QueryFields"
+                - $ref: "#/components/schemas/ReportFields"
                 - type: object
                   required: [expressions]
                   properties:
@@ -89,6 +139,31 @@ paths:
           content:
             application/json:
               schema: { $ref: "#/components/schemas/Overlap" }
+            text/csv:
+              schema: { type: string }
+        default: { $ref: "#/components/responses/Problem" }
+    get:
+      operationId: getOverlapByUrl
+      tags: [Queries]
+      summary: The same as the POST, for a spreadsheet or a BI tool
+      x-role: count
+      parameters:
+        - { name: expressions, in: query, required: true, schema: { type: array, items: { type: string } } }
+        - $ref: "#/components/parameters/Format"
+        - $ref: "#/components/parameters/Today"
+        - $ref: "#/components/parameters/FromId"
+        - $ref: "#/components/parameters/ToId"
+        - $ref: "#/components/parameters/AllowUnknownTags"
+        - $ref: "#/components/parameters/TimeoutMs"
+        - $ref: "#/components/parameters/IdsAsStrings"
+      responses:
+        "200":
+          description: Success.
+          content:
+            application/json:
+              schema: { $ref: "#/components/schemas/Overlap" }
+            text/csv:
+              schema: { type: string }
         default: { $ref: "#/components/responses/Problem" }
 
   /v1/breakdown:
@@ -104,7 +179,7 @@ paths:
           application/json:
             schema:
               allOf:
-                - $ref: "#/components/schemas/QueryFields"
+                - $ref: "#/components/schemas/ReportFields"
                 - type: object
                   required: [expression]
                   properties:
@@ -112,12 +187,46 @@ paths:
                     prefix: { type: string }
                     tags: { type: [array, "null"], maxItems: 100000, items: { $ref: "#/components/schemas/Tag" } }
                     top: { type: integer, minimum: 1 }
+                    base: { type: string, description: An expression. Gives each tag its `base_count` and `index`. }
+                    sort: { type: string, enum: [count, index], description: "With `index`, the default base is ALL." }
+                    min_count: { type: integer, format: int64, minimum: 0, description: Omits the tags with fewer users of the audience. }
       responses:
         "200":
           description: Success.
           content:
             application/json:
               schema: { $ref: "#/components/schemas/Breakdown" }
+            text/csv:
+              schema: { type: string }
+        default: { $ref: "#/components/responses/Problem" }
+    get:
+      operationId: getBreakdownByUrl
+      tags: [Queries]
+      summary: The same as the POST, for a spreadsheet or a BI tool
+      x-role: count
+      parameters:
+        - { name: expression, in: query, required: true, schema: { type: string } }
+        - { name: prefix, in: query, schema: { type: string } }
+        - { name: tags, in: query, schema: { type: array, items: { type: string } } }
+        - { name: top, in: query, schema: { type: integer, minimum: 1 } }
+        - { name: base, in: query, schema: { type: string } }
+        - { name: sort, in: query, schema: { type: string, enum: [count, index] } }
+        - { name: min_count, in: query, schema: { type: integer, minimum: 0 } }
+        - $ref: "#/components/parameters/Format"
+        - $ref: "#/components/parameters/Today"
+        - $ref: "#/components/parameters/FromId"
+        - $ref: "#/components/parameters/ToId"
+        - $ref: "#/components/parameters/AllowUnknownTags"
+        - $ref: "#/components/parameters/TimeoutMs"
+        - $ref: "#/components/parameters/IdsAsStrings"
+      responses:
+        "200":
+          description: Success.
+          content:
+            application/json:
+              schema: { $ref: "#/components/schemas/Breakdown" }
+            text/csv:
+              schema: { type: string }
         default: { $ref: "#/components/responses/Problem" }
 
   /v1/aggregate:
@@ -132,7 +241,7 @@ paths:
           application/json:
             schema:
               allOf:
-                - $ref: "#/components/schemas/QueryFields"
+                - $ref: "#/components/schemas/ReportFields"
                 - type: object
                   required: [expression, value]
                   properties:
@@ -145,6 +254,33 @@ paths:
           content:
             application/json:
               schema: { $ref: "#/components/schemas/Aggregate" }
+            text/csv:
+              schema: { type: string }
+        default: { $ref: "#/components/responses/Problem" }
+    get:
+      operationId: getAggregateByUrl
+      tags: [Queries]
+      summary: The same as the POST, for a spreadsheet or a BI tool
+      x-role: count
+      parameters:
+        - { name: expression, in: query, required: true, schema: { type: string } }
+        - { name: value, in: query, required: true, schema: { type: string } }
+        - { name: bounds, in: query, schema: { type: array, items: { type: string } } }
+        - $ref: "#/components/parameters/Format"
+        - $ref: "#/components/parameters/Today"
+        - $ref: "#/components/parameters/FromId"
+        - $ref: "#/components/parameters/ToId"
+        - $ref: "#/components/parameters/AllowUnknownTags"
+        - $ref: "#/components/parameters/TimeoutMs"
+        - $ref: "#/components/parameters/IdsAsStrings"
+      responses:
+        "200":
+          description: Success.
+          content:
+            application/json:
+              schema: { $ref: "#/components/schemas/Aggregate" }
+            text/csv:
+              schema: { type: string }
         default: { $ref: "#/components/responses/Problem" }
 
   /v1/crosstab:
@@ -159,7 +295,7 @@ paths:
           application/json:
             schema:
               allOf:
-                - $ref: "#/components/schemas/QueryFields"
+                - $ref: "#/components/schemas/ReportFields"
                 - type: object
                   required: [expression, dimensions]
                   properties:
@@ -172,6 +308,33 @@ paths:
           content:
             application/json:
               schema: { $ref: "#/components/schemas/Crosstab" }
+            text/csv:
+              schema: { type: string }
+        default: { $ref: "#/components/responses/Problem" }
+    get:
+      operationId: getCrosstabByUrl
+      tags: [Queries]
+      summary: The same as the POST, for a spreadsheet or a BI tool
+      x-role: count
+      parameters:
+        - { name: expression, in: query, required: true, schema: { type: string } }
+        - { name: dimensions, in: query, required: true, description: "Each is a prefix followed by `*`, or expressions between semicolons.", schema: { type: array, items: { type: string } } }
+        - { name: value, in: query, schema: { type: string } }
+        - $ref: "#/components/parameters/Format"
+        - $ref: "#/components/parameters/Today"
+        - $ref: "#/components/parameters/FromId"
+        - $ref: "#/components/parameters/ToId"
+        - $ref: "#/components/parameters/AllowUnknownTags"
+        - $ref: "#/components/parameters/TimeoutMs"
+        - $ref: "#/components/parameters/IdsAsStrings"
+      responses:
+        "200":
+          description: Success.
+          content:
+            application/json:
+              schema: { $ref: "#/components/schemas/Crosstab" }
+            text/csv:
+              schema: { type: string }
         default: { $ref: "#/components/responses/Problem" }
 
   /v1/users/lookup:
@@ -213,9 +376,9 @@ paths:
         - { name: prefix, in: query, schema: { type: string } }
         - { name: from_tag, in: query, description: The previous `next_tag`., schema: { type: string } }
         - { name: limit, in: query, schema: { type: integer, minimum: 1, maximum: 100000, default: 1000 } }
-        - { name: from_id, in: query, schema: { type: string, pattern: "^[0-9]+$" } }
-        - { name: to_id, in: query, schema: { type: string, pattern: "^[0-9]+$" } }
-        - { name: allow_unknown_tags, in: query, schema: { type: boolean } }
+        - $ref: "#/components/parameters/FromId"
+        - $ref: "#/components/parameters/ToId"
+        - $ref: "#/components/parameters/AllowUnknownTags"
         - $ref: "#/components/parameters/TimeoutMs"
         - $ref: "#/components/parameters/IdsAsStrings"
       responses:
@@ -1258,6 +1421,11 @@ components:
   parameters:
     TimeoutMs: { name: timeout_ms, in: query, schema: { $ref: "#/components/schemas/Timeout" } }
     IdsAsStrings: { name: ids_as_strings, in: query, schema: { $ref: "#/components/schemas/IdsAsStrings" } }
+    Format: { name: format, in: query, schema: { type: string, enum: [json, csv] } }
+    Today: { name: today, in: query, schema: { $ref: "#/components/schemas/Today" } }
+    FromId: { name: from_id, in: query, schema: { type: string, pattern: "^[0-9]+$" } }
+    ToId: { name: to_id, in: query, schema: { type: string, pattern: "^[0-9]+$" } }
+    AllowUnknownTags: { name: allow_unknown_tags, in: query, schema: { type: boolean } }
 
   responses:
     Done:
@@ -1353,6 +1521,12 @@ components:
             to_id: { $ref: "#/components/schemas/Id", description: Exclusive; null means no bound. }
             allow_unknown_tags: { type: boolean, default: false }
             today: { $ref: "#/components/schemas/Today" }
+    ReportFields:
+      allOf:
+        - $ref: "#/components/schemas/QueryFields"
+        - type: object
+          properties:
+            format: { type: string, enum: [json, csv] }
     WriteFields:
       description: A retry repeats `producer_id` and `sequence`; each part of the request then takes effect at most once.
       allOf:
@@ -1591,10 +1765,13 @@ components:
       properties:
         tag: { $ref: "#/components/schemas/Tag" }
         count: { $ref: "#/components/schemas/Size" }
+        base_count: { $ref: "#/components/schemas/Size" }
+        index: { type: number, description: "The tag's share of the audience, in percent of its share of the base. Absent if either is undefined or the latter is 0." }
     Breakdown:
       type: object
       required: [count, tags]
       properties:
+        base_count: { $ref: "#/components/schemas/Size" }
         count: { $ref: "#/components/schemas/Size" }
         tags: { type: array, items: { $ref: "#/components/schemas/TagCount" } }
         unverified_tags: { $ref: "#/components/schemas/UnverifiedTags" }

@@ -125,6 +125,16 @@ def get_tag_counts(response):
     return [(entry.tag, entry.count) for entry in response.tags]
 
 
+def test_queries_by_url(client):
+    assert client.count_by_url("set:a AND NOT set:b").count == 2
+    assert client.count_all_by_url(["set:a", "set:b"]).counts == [4, 2]
+    assert client.get_overlap_by_url(["set:a", "set:b"]).counts == [[4, 2], [2, 2]]
+    breakdown = client.get_breakdown_by_url("set:b", prefix="set:", base="set:a", sort="index")
+    assert [(entry.tag, entry.index) for entry in breakdown.tags] == [("set:b", 200), ("set:a", 100)]
+    assert client.get_aggregate_by_url("set:a", "SUM(set:*)", bounds=["2"]).histogram == [2, 2]
+    assert client.get_crosstab_by_url("set:a", ["set:*", "set:b; NOT set:b"]).counts == [2, 2, 2, 0]
+
+
 def test_queries(client):
     assert count_users(client, "set:a AND NOT set:b") == 2
     assert client.count(api.CountRequest(expression="x", allow_unknown_tags=True)).unknown_tags == ["x"]

@@ -245,16 +245,28 @@ class Client:
         prefix: str | None = None,
         tags: Iterable[str] | None = None,
         top: int | None = None,
+        base: Expression | str | None = None,
+        sort: Literal["count", "index"] = "count",
+        min_count: int = 0,
         from_id: int = 0,
         to_id: int | None = None,
         allow_unknown_tags: bool = False,
         today: date | str | None = None,
     ) -> Breakdown:
-        """Count an audience's users in the tags with ``prefix``, in ``tags``, or in all tags."""
+        """Count an audience's users in the tags with ``prefix``, in ``tags``, or in all tags.
+
+        ``base`` gives each tag an index; it is ``ALL`` by default if ``sort`` is ``"index"``.
+        """
         fields = _encode_options(from_id, to_id, allow_unknown_tags, today)
         fields.update(prefix=prefix, tags=None if tags is None else _list_tag_names(tags), top=top)
+        fields.update(base=None if base is None else convert_to_text(base), sort=sort, min_count=min_count)
         response = self._query("/v1/breakdown", Kind.SCAN, expression=convert_to_text(expression), **fields)
-        return Breakdown(response["count"], {item["tag"]: item["count"] for item in response["tags"]})
+        rows = response["tags"]
+        counts = {row["tag"]: row["count"] for row in rows}
+        if "base_count" not in response:
+            return Breakdown(response["count"], counts)
+        base_breakdown = Breakdown(response["base_count"], {row["tag"]: row["base_count"] for row in rows})
+        return Breakdown(response["count"], counts, base_breakdown, {row["tag"]: row.get("index") for row in rows})
 
     def get_id_type(self) -> Literal["integer", "string"]:
         """Return the type of the cluster's user IDs."""

@@ -66,17 +66,30 @@ class UserPage:
 
 @dataclass(frozen=True)
 class Breakdown:
-    """The size of an audience, and its users per tag, largest first."""
+    """The size of an audience, and its users per tag, in the requested order.
+
+    With a base, ``base`` has the same for that expression, and ``indexes`` has each tag's share of the audience in
+    percent of its share of the base, or None if that is undefined.
+    """
 
     count: int
     tags: dict[str, int]
+    base: Breakdown | None = None
+    indexes: dict[str, float | None] | None = None
 
     def to_frame(self) -> pandas.DataFrame:
-        """Return the columns ``count`` and ``share`` (of the audience), indexed by tag. Needs pandas."""
+        """Return the columns ``count`` and ``share`` (of the audience), indexed by tag. Needs pandas.
+
+        With a base, ``base_count`` and ``index`` follow.
+        """
         import pandas
 
         counts = pandas.Series(self.tags, dtype="int64").rename_axis("tag")
-        return pandas.DataFrame({"count": counts, "share": counts / max(1, self.count)})
+        frame = pandas.DataFrame({"count": counts, "share": counts / max(1, self.count)})
+        if self.base is not None:
+            frame["base_count"] = pandas.Series(self.base.tags, dtype="int64")
+            frame["index"] = pandas.Series(self.indexes, dtype="float64")
+        return frame
 
 
 @dataclass(frozen=True)

@@ -160,6 +160,15 @@ public abstract sealed class QueryClient permits WriteClient {
             if (selection.top() != null) {
                 json.writeNumberField("top", selection.top());
             }
+            if (selection.base() != null) {
+                json.writeStringField("base", selection.base());
+            }
+            if (selection.sort() == TagSelection.Sort.INDEX) {
+                json.writeStringField("sort", "index");
+            }
+            if (selection.minCount() != 0) {
+                json.writeNumberField("min_count", selection.minCount());
+            }
         });
     }
 

@@ -177,7 +177,7 @@ class ApiContractTest {
         api.post("/v1/users", "{'expression': 'a', 'limit': 1000001}").expectProblem(413, "limit_exceeded", "1000000");
         api.post("/v1/breakdown", "{'expression': 'a', 'prefix': 'a', 'tags': []}")
                 .expectProblem(400, "invalid_request", "not both");
-        api.get("/v1/count").expectProblem(405, "invalid_request", "POST");
+        api.get("/v1/updates").expectProblem(405, "invalid_request", "POST");
         api.get("/v2/count").expectProblem(404, "not_found", "/v2/count");
     }
 

@@ -2,15 +2,19 @@ package io.orthant.testkit.api;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.within;
 
 import io.orthant.client.OrthantClient;
 import io.orthant.client.Producer;
 import io.orthant.client.api.AggregateResponse;
+import io.orthant.client.api.BreakdownResponse;
 import io.orthant.client.api.CrosstabResponse;
 import io.orthant.client.api.Dimension;
 import io.orthant.client.api.Dimension.NamedExpression;
 import io.orthant.client.api.IdType;
 import io.orthant.client.api.QueryOptions;
+import io.orthant.client.api.TagCount;
+import io.orthant.client.api.TagSelection;
 import io.orthant.client.api.Update;
 import io.orthant.client.api.UserResponse;
 import io.orthant.client.api.UserResponse.Match;
@@ -19,6 +23,7 @@ import io.orthant.testkit.cluster.TestCluster;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
+import java.net.http.HttpClient;
 import java.nio.file.Path;
 import java.time.LocalDate;
 import java.util.ArrayList;
@@ -57,6 +62,8 @@ class ReportsTest {
             checkAggregates(client);
             checkCrosstabs(client);
             checkRefusals(client);
+            checkIndexes(client);
+            checkSpreadsheetForms(client, cluster.getUrl("n1"));
             checkLookups(client);
         }
     }
@@ -152,6 +159,64 @@ class ReportsTest {
                         "active", List.of(Dimension.ofExpressions(overlapping), years), null, QUERY)
                 .counts();
         assertThat(Arrays.copyOf(otherCounts, 315 * 316)).isEqualTo(Arrays.copyOf(counts, 315 * 316));
+    }
+
+    private void checkIndexes(OrthantClient client) {
+        TagSelection selection =
+                TagSelection.ofPrefix("country:").withBase("age >= 18").withSort(TagSelection.Sort.INDEX);
+        Predicate<Profile> audience = profile -> profile.country == 3 || profile.age < 30 + profile.country / 4 * 10;
+        String expression = "country:3 OR age < 30 OR (country:4 AND age < 40)";
+        long audienceCount = countProfiles(audience);
+        long baseCount = countProfiles(profile -> profile.age >= 18);
+
+        BreakdownResponse breakdown = client.getBreakdown(expression, selection, QUERY);
+        assertThat(breakdown).extracting("count", "baseCount").containsExactly(audienceCount, baseCount);
+        assertThat(breakdown.tags()).hasSize(COUNTRY_COUNT).allSatisfy(row -> {
+            Predicate<Profile> isMember = profile -> row.tag().equals("country:" + profile.country);
+            assertThat(row.count()).isEqualTo(countProfiles(isMember.and(audience)));
+            assertThat(row.baseCount()).isEqualTo(countProfiles(isMember.and(profile -> profile.age >= 18)));
+            assertThat(row.index())
+                    .isCloseTo(100.0 * row.count() / audienceCount * baseCount / row.baseCount(), within(0.051));
+        });
+        assertThat(breakdown.tags()).map(TagCount::tag).startsWith("country:3", "country:4");
+        // The largest tag of this audience is age, and the one with the highest index is among the smallest.
+        TagSelection byIndex =
+                TagSelection.ALL.withSort(TagSelection.Sort.INDEX).withTop(1);
+        assertThat(client.getBreakdown("spend:2027-01-01 OR age < 20", byIndex, QUERY)
+                        .tags())
+                .map(TagCount::tag)
+                .containsExactly("spend:2027-01-01");
+        assertThat(client.getBreakdown(
+                                "country:1",
+                                TagSelection.ofPrefix("country:")
+                                        .withMinCount(1)
+                                        .withBase("country:2"),
+                                QUERY)
+                        .tags())
+                .containsExactly(new TagCount("country:1", countProfiles(profile -> profile.country == 1), 0L, null));
+    }
+
+    private void checkSpreadsheetForms(OrthantClient client, String url) {
+        client.update(
+                List.of(Update.put("=1+1", List.of(profiles.getFirst().userId), List.of(new BigDecimal("-2.5")))));
+        try (HttpClient http = HttpClient.newHttpClient()) {
+            ApiClient api = new ApiClient(http, url, null);
+            api.get("/v1/counts?expressions=ALL&expressions=NOT+ALL").expectJson("{'counts': [" + USER_COUNT + ", 0]}");
+            assertThat(api.get("/v1/count?expression=ALL&format=csv").getText())
+                    .isEqualTo("count\n" + USER_COUNT + "\n");
+            assertThat(api.post("/v1/breakdown", "{'expression': 'ALL', 'prefix': '=', 'base': 'ALL', 'format': 'csv'}")
+                            .getText())
+                    .isEqualTo("tag,count,base_count,index\n'=1+1,1,1,100.0\n");
+            assertThat(api.get("/v1/aggregate?expression=ALL&value=%22%3D1%2B1%22&bounds=-2.5&bounds=0&format=csv")
+                            .getText())
+                    .isEqualTo("from,below,count\n,-2.5,0\n-2.5,0,1\n0,,0\n");
+            assertThat(api.get(
+                                    "/v1/crosstab?expression=ALL&dimensions=%3D*&dimensions=ALL;NOT+ALL&value=%22%3D1%2B1%22&format=csv")
+                            .getText())
+                    .isEqualTo("first,second,count,sum\n'=1+1,ALL,1,-2.5\n'=1+1,NOT ALL,0,0\n");
+            api.get("/v1/count?expression=aeg&format=csv").expectProblem(400, "unknown_tag", "aeg");
+        }
+        client.dropTag("=1+1");
     }
 
     private static void checkRefusals(OrthantClient client) {

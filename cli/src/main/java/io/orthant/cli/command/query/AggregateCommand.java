@@ -6,12 +6,12 @@ import io.orthant.cli.command.support.QueryWarnings;
 import io.orthant.cli.command.support.TableOutput;
 import io.orthant.client.OrthantClient;
 import io.orthant.client.api.AggregateResponse;
+import io.orthant.server.http.endpoint.ResultTable;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
-import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -48,22 +48,7 @@ public final class AggregateCommand implements Callable<Integer> {
         try (OrthantClient client = connection.connect()) {
             AggregateResponse response = client.getAggregate(expression, value, bounds, query.toOptions());
             QueryWarnings.printWarnings(response);
-            long[] histogram = response.histogram();
-            if (histogram == null) {
-                List<Object> row = new ArrayList<>(List.of(response.count()));
-                Stream.of(response.sum(), response.minimum(), response.maximum(), response.mean())
-                        .forEach(text -> row.add(text == null ? "" : new BigDecimal(text)));
-                output.print(response, List.of("count", "sum", "minimum", "maximum", "mean"), List.of(row));
-                return 0;
-            }
-            List<List<Object>> rows = new ArrayList<>();
-            for (int bucket = 0; bucket < histogram.length; bucket++) {
-                rows.add(List.of(
-                        bucket == 0 ? "" : bounds.get(bucket - 1),
-                        bucket == bounds.size() ? "" : bounds.get(bucket),
-                        histogram[bucket]));
-            }
-            output.print(response, List.of("from", "below", "count"), rows);
+            output.print(response, ResultTable.ofAggregate(response, bounds));
         }
         return 0;
     }

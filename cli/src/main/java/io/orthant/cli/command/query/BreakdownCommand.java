@@ -7,6 +7,7 @@ import io.orthant.cli.command.support.TableOutput;
 import io.orthant.client.OrthantClient;
 import io.orthant.client.api.BreakdownResponse;
 import io.orthant.client.api.TagSelection;
+import io.orthant.server.http.endpoint.ResultTable;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.Callable;
@@ -27,8 +28,23 @@ public final class BreakdownCommand implements Callable<Integer> {
     @Option(names = "--tag", paramLabel = "TAG", description = "Only this tag; repeatable.")
     private @Nullable List<String> tags;
 
-    @Option(names = "--top", paramLabel = "N", description = "Only the N largest.")
+    @Option(names = "--top", paramLabel = "N", description = "Only the first N.")
     private @Nullable Integer top;
+
+    @Option(
+            names = "--base",
+            paramLabel = "EXPRESSION",
+            description = "Add each tag's index: 200 if its share of the audience is twice its share of these users.")
+    private @Nullable String base;
+
+    @Option(
+            names = "--sort",
+            paramLabel = "KEY",
+            description = "count, or index, whose default base is ALL. Default: count.")
+    private TagSelection.Sort sort = TagSelection.Sort.COUNT;
+
+    @Option(names = "--min-count", paramLabel = "N", description = "Only tags with at least N users of the audience.")
+    private long minCount;
 
     @Mixin
     private TableOutput output = new TableOutput();
@@ -42,10 +58,10 @@ public final class BreakdownCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException {
         try (OrthantClient client = connection.connect()) {
-            BreakdownResponse response =
-                    client.getBreakdown(expression, new TagSelection(prefix, tags, top), query.toOptions());
+            BreakdownResponse response = client.getBreakdown(
+                    expression, new TagSelection(prefix, tags, top, base, sort, minCount), query.toOptions());
             QueryWarnings.printWarnings(response);
-            output.printTagCounts(response, response.tags());
+            output.print(response, ResultTable.ofBreakdown(response));
         }
         return 0;
     }

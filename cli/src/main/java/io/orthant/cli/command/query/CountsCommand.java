@@ -6,10 +6,10 @@ import io.orthant.cli.command.support.QueryWarnings;
 import io.orthant.cli.command.support.TableOutput;
 import io.orthant.client.OrthantClient;
 import io.orthant.client.api.CountsResponse;
+import io.orthant.server.http.endpoint.ResultTable;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.Callable;
-import java.util.stream.IntStream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
@@ -33,12 +33,7 @@ public final class CountsCommand implements Callable<Integer> {
         try (OrthantClient client = connection.connect()) {
             CountsResponse response = client.countAll(expressions, query.toOptions());
             QueryWarnings.printWarnings(response);
-            output.print(
-                    response,
-                    List.of("expression", "count"),
-                    IntStream.range(0, expressions.size())
-                            .mapToObj(index -> List.<Object>of(expressions.get(index), response.counts()[index]))
-                            .toList());
+            output.print(response, ResultTable.ofCounts(response, expressions));
         }
         return 0;
     }

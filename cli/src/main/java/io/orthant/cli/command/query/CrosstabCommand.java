@@ -7,13 +7,11 @@ import io.orthant.cli.command.support.TableOutput;
 import io.orthant.client.OrthantClient;
 import io.orthant.client.api.CrosstabResponse;
 import io.orthant.client.api.Dimension;
-import io.orthant.client.api.Dimension.NamedExpression;
+import io.orthant.server.http.endpoint.ResultTable;
 import java.io.IOException;
-import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
@@ -41,20 +39,9 @@ public final class CrosstabCommand implements Callable<Integer> {
         String expressions;
 
         Dimension toDimension() {
-            return expressions == null
-                    ? new Dimension(prefix, null)
-                    : Dimension.ofExpressions(LIST_ITEM
-                            .matcher(expressions)
-                            .results()
-                            .map(item -> item.group().strip())
-                            .filter(text -> !text.isEmpty())
-                            .map(text -> new NamedExpression(text, text))
-                            .toList());
+            return expressions == null ? new Dimension(prefix, null) : Dimension.parse(expressions);
         }
     }
-
-    /** A semicolon inside a quoted name separates nothing. */
-    private static final Pattern LIST_ITEM = Pattern.compile("(?:([\"'])(?:\\\\.|(?!\\1).)*+\\1|[^;])++");
 
     @Parameters(paramLabel = "EXPRESSION")
     private String expression = "";
@@ -83,24 +70,7 @@ public final class CrosstabCommand implements Callable<Integer> {
                     value,
                     query.toOptions());
             QueryWarnings.printWarnings(response);
-            List<String> sums = response.sums();
-            List<String> header =
-                    new ArrayList<>(List.of("first", "second", "third").subList(0, dimensions.size()));
-            header.addAll(sums == null ? List.of("count") : List.of("count", "sum"));
-            List<List<Object>> rows = new ArrayList<>();
-            for (int cell = 0; cell < response.counts().length; cell++) {
-                List<Object> row = new ArrayList<>(List.of(response.counts()[cell]));
-                int quotient = cell;
-                for (List<String> labels : response.labels().reversed()) {
-                    row.addFirst(labels.get(quotient % labels.size()));
-                    quotient /= labels.size();
-                }
-                if (sums != null) {
-                    row.add(new BigDecimal(sums.get(cell)));
-                }
-                rows.add(row);
-            }
-            output.print(response, header, rows);
+            output.print(response, ResultTable.ofCrosstab(response));
         }
         return 0;
     }

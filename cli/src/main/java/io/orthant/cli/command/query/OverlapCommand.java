@@ -6,12 +6,10 @@ import io.orthant.cli.command.support.QueryWarnings;
 import io.orthant.cli.command.support.TableOutput;
 import io.orthant.client.OrthantClient;
 import io.orthant.client.api.OverlapResponse;
+import io.orthant.server.http.endpoint.ResultTable;
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
-import java.util.stream.LongStream;
-import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
@@ -35,17 +33,7 @@ public final class OverlapCommand implements Callable<Integer> {
         try (OrthantClient client = connection.connect()) {
             OverlapResponse response = client.getOverlap(expressions, query.toOptions());
             QueryWarnings.printWarnings(response);
-            List<List<Object>> rows = new ArrayList<>();
-            for (int index = 0; index < expressions.size(); index++) {
-                rows.add(Stream.<Object>concat(
-                                Stream.of(expressions.get(index)),
-                                LongStream.of(response.counts()[index]).boxed())
-                        .toList());
-            }
-            output.print(
-                    response,
-                    Stream.concat(Stream.of("expression"), expressions.stream()).toList(),
-                    rows);
+            output.print(response, ResultTable.ofOverlap(response, expressions));
         }
         return 0;
     }

@@ -5,6 +5,7 @@ import io.orthant.cli.command.support.TableOutput;
 import io.orthant.client.OrthantClient;
 import io.orthant.client.api.TagCount;
 import io.orthant.client.api.TagsResponse;
+import io.orthant.server.http.endpoint.ResultTable;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -41,7 +42,7 @@ public final class TagsCommand implements Callable<Integer> {
                 nextTag = page.nextTag();
             } while (nextTag != null && tags.size() < limit);
         }
-        output.printTagCounts(new TagsResponse(tags, nextTag), tags);
+        output.print(new TagsResponse(tags, nextTag), ResultTable.ofTags(tags));
         return 0;
     }
 }

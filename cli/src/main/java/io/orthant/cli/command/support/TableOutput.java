@@ -1,8 +1,6 @@
 package io.orthant.cli.command.support;
 
-import de.siegmar.fastcsv.writer.CsvWriter;
-import de.siegmar.fastcsv.writer.LineDelimiter;
-import io.orthant.client.api.TagCount;
+import io.orthant.server.http.endpoint.ResultTable;
 import io.orthant.server.http.exchange.IdEncoding;
 import java.io.IOException;
 import java.io.Writer;
@@ -10,10 +8,8 @@ import java.math.BigDecimal;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
-import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import picocli.CommandLine.Option;
 
 /** Prints a result as an aligned table, CSV or JSON. A cell is a {@link Long}, a {@link BigDecimal} or text. */
@@ -24,24 +20,22 @@ public final class TableOutput {
         JSON
     }
 
-    /**
-     * The start of a cell that a spreadsheet would evaluate. In some locales it starts a cell after each semicolon or
-     * tab, and then ignores quotes that began earlier.
-     */
-    private static final Pattern FORMULA_START = Pattern.compile("(?<=^|[;\\t\\r\\n])(?=[\\s\"]*[-=+@])");
-
     @Option(
             names = "--format",
             paramLabel = "FORMAT",
             description = "table, csv or json. Default: table on a terminal, otherwise csv.")
     private Format format = Terminal.isInteractive() ? Format.TABLE : Format.CSV;
 
+    public void print(Object response, ResultTable table) throws IOException {
+        print(response, table.header(), table.rows());
+    }
+
     /** Prints {@code response} if the format is JSON, and otherwise {@code header} and {@code rows}. */
     public void print(Object response, List<String> header, List<? extends List<?>> rows) throws IOException {
         Writer output = Terminal.openWriter();
         switch (format) {
             case TABLE -> writeTable(output, header, rows);
-            case CSV -> writeCsv(output, header, rows);
+            case CSV -> new ResultTable(header, rows).writeCsv(output);
             case JSON ->
                 output.append(IdEncoding.INTEROPERABLE.getWriter().writeValueAsString(response))
                         .append('\n');
@@ -57,28 +51,9 @@ public final class TableOutput {
         print(Map.of(name, records), header, rows);
     }
 
-    public void printTagCounts(Object response, List<TagCount> tags) throws IOException {
-        print(
-                response,
-                List.of("tag", "count"),
-                tags.stream()
-                        .map(tag -> List.<Object>of(tag.tag(), tag.count()))
-                        .toList());
-    }
-
-    static void writeCsv(Writer output, List<String> header, List<? extends List<?>> rows) throws IOException {
-        CsvWriter csv = CsvWriter.builder().lineDelimiter(LineDelimiter.LF).build(output);
-        prependHeader(header, rows)
-                .forEach(row -> csv.writeRecord(row.stream()
-                        .map(cell -> cell instanceof BigDecimal number
-                                ? number.toPlainString()
-                                : FORMULA_START.matcher(cell.toString()).replaceAll("'"))
-                        .toList()));
-        csv.flush();
-    }
-
     public static void writeTable(Writer output, List<String> header, List<? extends List<?>> rows) throws IOException {
-        List<List<String>> lines = prependHeader(header, rows)
+        List<List<String>> lines = new ResultTable(header, rows)
+                .streamLines()
                 .map(row -> row.stream().map(TableOutput::formatCell).toList())
                 .toList();
         int[] widths = new int[header.size()];
@@ -98,10 +73,6 @@ public final class TableOutput {
             }
             output.append(text.toString().stripTrailing()).append('\n');
         }
-    }
-
-    private static Stream<List<?>> prependHeader(List<String> header, List<? extends List<?>> rows) {
-        return Stream.concat(Stream.of(header), rows.stream());
     }
 
     private static String formatCell(Object cell) {

@@ -2,6 +2,7 @@ package io.orthant.cli.command.support;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.orthant.server.http.endpoint.ResultTable;
 import java.io.IOException;
 import java.io.StringWriter;
 import java.util.List;
@@ -16,7 +17,7 @@ class TableOutputTest {
                 .map(tag -> List.<Object>of(tag, 1_000L))
                 .toList();
 
-        TableOutput.writeCsv(output, List.of("tag", "=count"), rows);
+        new ResultTable(List.of("tag", "=count"), rows).writeCsv(output);
 
         assertThat(output.toString().lines())
                 .containsExactly(

@@ -43,6 +43,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Counts, listings and exports. */
@@ -100,6 +101,14 @@ public final class QueryEndpoints {
     }
 
     public List<Endpoint> listEndpoints() {
+        return Stream.concat(
+                        listReports().stream().flatMap(report -> Stream.of(report, report.toGet())),
+                        listOtherEndpoints().stream())
+                .toList();
+    }
+
+    /** These also answer GET and {@code format=csv}, for spreadsheets. */
+    private List<Endpoint> listReports() {
         return List.of(
                 createCount(
                         "/count",
@@ -123,11 +132,22 @@ public final class QueryEndpoints {
                         EXPRESSION,
                         PREFIX,
                         Fields.TAGS,
-                        Fields.TOP),
+                        Fields.TOP,
+                        ReportFields.BASE,
+                        ReportFields.SORT,
+                        ReportFields.MIN_COUNT),
                 createReport(
                         "/aggregate", reports::computeAggregate, EXPRESSION, ReportFields.VALUE, ReportFields.BOUNDS),
                 createReport(
-                        "/crosstab", reports::computeCrosstab, EXPRESSION, ReportFields.DIMENSIONS, ReportFields.VALUE),
+                        "/crosstab",
+                        reports::computeCrosstab,
+                        EXPRESSION,
+                        ReportFields.DIMENSIONS,
+                        ReportFields.VALUE));
+    }
+
+    private List<Endpoint> listOtherEndpoints() {
+        return List.of(
                 Endpoint.ofApi(
                         "/users/lookup",
                         Role.EXPORT,
@@ -161,7 +181,7 @@ public final class QueryEndpoints {
                 path,
                 Role.COUNT,
                 Input.JSON,
-                addQueryFields(fields),
+                addReportFields(fields),
                 execution,
                 request -> runInAllowedInterval(
                         request,
@@ -178,13 +198,19 @@ public final class QueryEndpoints {
                 path,
                 Role.COUNT,
                 Input.JSON,
-                addQueryFields(fields),
+                addReportFields(fields),
                 Execution.BLOCKING,
                 request -> runInAllowedInterval(request, options -> report.apply(request, options)));
     }
 
     private static Endpoint createExport(String path, Endpoint.Handler handler, Field<?>... fields) {
         return Endpoint.ofApi(path, Role.EXPORT, Input.JSON, addQueryFields(fields), Execution.AUDITED, handler);
+    }
+
+    private static List<Field<?>> addReportFields(Field<?>... fields) {
+        List<Field<?>> allFields = addQueryFields(fields);
+        allFields.add(ReportFields.FORMAT);
+        return allFields;
     }
 
     private static List<Field<?>> addQueryFields(Field<?>... fields) {
@@ -233,8 +259,15 @@ public final class QueryEndpoints {
     }
 
     private CompletableFuture<?> computeBreakdown(Parameters parameters, Expansion expansion) {
-        TagSelection selection =
-                new TagSelection(parameters.find(PREFIX), parameters.find(Fields.TAGS), parameters.find(Fields.TOP));
+        TagSelection selection = new TagSelection(
+                parameters.find(PREFIX),
+                parameters.find(Fields.TAGS),
+                parameters.find(Fields.TOP),
+                parameters.find(ReportFields.BASE) == null
+                        ? null
+                        : expansion.expressions().getLast(),
+                parameters.getOrDefault(ReportFields.SORT, TagSelection.Sort.COUNT),
+                parameters.getOrDefault(ReportFields.MIN_COUNT, 0L));
         if (selection.prefix() != null && selection.tags() != null) {
             throw Parameters.createError("give either \"prefix\" or \"tags\", not both");
         }

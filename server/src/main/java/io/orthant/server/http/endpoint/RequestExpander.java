@@ -4,6 +4,7 @@ import static io.orthant.server.http.parameter.Fields.EXPRESSION;
 import static io.orthant.server.http.parameter.Fields.EXPRESSIONS;
 
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
+import io.orthant.client.api.QueryResponse;
 import io.orthant.server.coordinator.definitions.DefinitionCoordinator;
 import io.orthant.server.coordinator.definitions.Expansion;
 import io.orthant.server.coordinator.read.context.ReadOptions;
@@ -12,6 +13,7 @@ import io.orthant.server.http.exchange.Request;
 import io.orthant.server.http.exchange.Response;
 import io.orthant.server.http.parameter.Fields;
 import io.orthant.server.http.parameter.Parameters;
+import io.orthant.server.http.parameter.ReportFields;
 import io.orthant.server.security.Role;
 import java.time.LocalDate;
 import java.util.HashMap;
@@ -55,9 +57,14 @@ final class RequestExpander {
 
     /** See {@link DefinitionCoordinator#runQuery}. */
     <T> CompletableFuture<?> runQuery(ReadOptions options, Function<Expansion, CompletableFuture<T>> query) {
-        return definitions
-                .runQuery(texts, today, options, expansion -> query.apply(acceptExpansion(expansion)))
-                .thenApply(this::addToday);
+        CompletableFuture<?> result =
+                definitions.runQuery(texts, today, options, expansion -> query.apply(acceptExpansion(expansion)));
+        Parameters parameters = request.getParameters();
+        // Asynchronous, because a large table must stay off the node's event loop.
+        return parameters.find(ReportFields.FORMAT) == ReportFields.Format.CSV
+                ? result.thenApplyAsync(
+                        response -> CsvResponses.encodeResponse((QueryResponse) response, parameters, today))
+                : result.thenApply(this::addToday);
     }
 
     /** See {@link DefinitionCoordinator#runAfterExpansion}. */
@@ -69,6 +76,10 @@ final class RequestExpander {
 
     private static List<String> listTexts(Request request) {
         Parameters parameters = request.getParameters();
+        String base = parameters.find(ReportFields.BASE);
+        if (base != null) {
+            return List.of(parameters.require(EXPRESSION), base);
+        }
         return Objects.requireNonNull(request.getEndpoint()).fields().contains(EXPRESSIONS)
                 ? parameters.require(EXPRESSIONS)
                 : List.of(parameters.require(EXPRESSION));

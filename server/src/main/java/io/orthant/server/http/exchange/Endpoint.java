@@ -85,6 +85,11 @@ public record Endpoint(
         return new Endpoint(HttpMethod.GET, path, role, Input.NONE, List.of(), execution, handler);
     }
 
+    /** Returns this endpoint as a GET, whose parameters are in the query string. */
+    public Endpoint toGet() {
+        return new Endpoint(HttpMethod.GET, path, role, Input.QUERY_STRING, fields, execution, handler);
+    }
+
     /** Returns this endpoint with {@code check} as its {@link Handler#checkCapacity}. */
     public Endpoint withCapacityCheck(LongConsumer check) {
         return new Endpoint(method, path, role, input, fields, execution, new Handler() {

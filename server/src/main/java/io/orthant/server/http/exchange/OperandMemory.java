@@ -2,6 +2,7 @@ package io.orthant.server.http.exchange;
 
 import io.orthant.server.http.parameter.Fields;
 import io.orthant.server.http.parameter.Parameters;
+import io.orthant.server.http.parameter.ReportFields;
 import java.util.List;
 
 /** Reserves the heap that a request's expressions and tag names take once they are parsed, up to 30 times their text. */
@@ -19,7 +20,11 @@ public final class OperandMemory {
         Parameters parameters = request.getParameters();
         reserveMemory(
                 request,
-                parameters.getOrDefault(Fields.EXPRESSIONS, List.of(parameters.getOrDefault(Fields.EXPRESSION, ""))),
+                parameters.getOrDefault(
+                        Fields.EXPRESSIONS,
+                        List.of(
+                                parameters.getOrDefault(Fields.EXPRESSION, ""),
+                                parameters.getOrDefault(ReportFields.BASE, ""))),
                 parameters.getOrDefault(Fields.TAGS, List.of()).size());
     }
 

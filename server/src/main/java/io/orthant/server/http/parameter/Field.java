@@ -2,6 +2,7 @@ package io.orthant.server.http.parameter;
 
 import com.fasterxml.jackson.core.JsonParser;
 import java.io.IOException;
+import java.util.List;
 
 /**
  * A named request parameter.
@@ -12,6 +13,22 @@ public record Field<T>(String name, boolean isText, ValueReader<T> reader) {
     /** Reads the value at the parser's current token, and throws {@link IllegalArgumentException} for an invalid one. */
     public interface ValueReader<T> {
         T readValue(JsonParser parser) throws IOException;
+    }
+
+    private record ListReader<T>(ValueReader<T> elementReader) implements ValueReader<List<T>> {
+        @Override
+        public List<T> readValue(JsonParser parser) throws IOException {
+            return JsonValues.readList(parser, elementReader);
+        }
+    }
+
+    /** A query string repeats the name for each element, which is text. */
+    static <T> Field<List<T>> ofList(String name, ValueReader<T> elementReader) {
+        return new Field<>(name, true, new ListReader<>(elementReader));
+    }
+
+    boolean isList() {
+        return reader instanceof ListReader;
     }
 
     public static Field<String> ofText(String name) {

@@ -28,7 +28,7 @@ public final class Fields {
     public static final Field<Boolean> IDS_AS_STRINGS = Field.ofBoolean("ids_as_strings");
 
     public static final Field<String> EXPRESSION = Field.ofText("expression");
-    public static final Field<List<String>> EXPRESSIONS = createList("expressions", JsonValues::readText);
+    public static final Field<List<String>> EXPRESSIONS = Field.ofList("expressions", JsonValues::readText);
     public static final Field<Long> FROM_ID = new Field<>("from_id", false, JsonValues::readId);
 
     /** The exclusive {@code to_id} minus one, since 2^63 is a valid bound. */
@@ -42,7 +42,7 @@ public final class Fields {
     public static final Field<String> FROM_TAG = new Field<>("from_tag", true, JsonValues::readPrefix);
     public static final Field<String> TO_TAG = new Field<>("to_tag", true, JsonValues::readPrefix);
     public static final Field<String> TAG = Field.ofTag("tag");
-    public static final Field<List<String>> TAGS = createList("tags", JsonValues::readTag);
+    public static final Field<List<String>> TAGS = Field.ofList("tags", JsonValues::readTag);
     public static final Field<String> VERSION = Field.ofText("version");
     public static final Field<ExportFormat> EXPORT_FORMAT = Field.ofEnum("format", ExportFormat.class);
 
@@ -73,8 +73,8 @@ public final class Fields {
     public static final Field<String> FROM_NODE = Field.ofText("from_node");
     public static final Field<String> TO_NODE = Field.ofText("to_node");
     public static final Field<String> NODE_ID = Field.ofText("node_id");
-    public static final Field<List<String>> EXCLUDE = createList("exclude", JsonValues::readText);
-    public static final Field<List<Long>> ALLOW_EMPTY_RANGES = createList("allow_empty_ranges", JsonValues::readId);
+    public static final Field<List<String>> EXCLUDE = Field.ofList("exclude", JsonValues::readText);
+    public static final Field<List<Long>> ALLOW_EMPTY_RANGES = Field.ofList("allow_empty_ranges", JsonValues::readId);
     public static final Field<Boolean> CONFIRM = Field.ofBoolean("confirm");
     public static final Field<IdType> ID_TYPE = Field.ofEnum("id_type", IdType.class);
     public static final Field<Integer> NODE_COUNT = Field.ofPositiveInteger("node_count", Integer.MAX_VALUE);
@@ -84,7 +84,7 @@ public final class Fields {
     public static final Field<Boolean> ALLOW_NEW_USERS = Field.ofBoolean("allow_new_users");
     public static final Field<String> NAME = Field.ofText("name");
     public static final Field<List<Role>> ROLES =
-            createList("roles", parser -> JsonValues.readEnum(parser, Role.class));
+            Field.ofList("roles", parser -> JsonValues.readEnum(parser, Role.class));
 
     private Fields() {}
 
@@ -95,9 +95,5 @@ public final class Fields {
 
     public static Field<IdSet> createUserIds(Supplier<IdScheme> scheme) {
         return new Field<>("user_ids", false, parser -> UpdatesReader.readUserIds(parser, scheme.get()));
-    }
-
-    private static <T> Field<List<T>> createList(String name, Field.ValueReader<T> elementReader) {
-        return new Field<>(name, false, parser -> JsonValues.readList(parser, elementReader));
     }
 }

@@ -77,6 +77,14 @@ public final class Parameters {
             tokens.writeStartObject();
             for (Map.Entry<String, List<String>> entry : query.entrySet()) {
                 Field<?> field = findField(fields, entry.getKey());
+                if (field != null && field.isList()) {
+                    tokens.writeFieldName(entry.getKey());
+                    tokens.writeArray(
+                            entry.getValue().toArray(String[]::new),
+                            0,
+                            entry.getValue().size());
+                    continue;
+                }
                 for (String value : entry.getValue()) {
                     tokens.writeFieldName(entry.getKey());
                     writeQueryValue(tokens, value, field == null || field.isText());

@@ -2,9 +2,11 @@ package io.orthant.server.http.parameter;
 
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
+import io.orthant.bitmap.expression.TagNames;
 import io.orthant.bitmap.ids.IdSet;
 import io.orthant.client.api.Dimension;
 import io.orthant.client.api.Dimension.NamedExpression;
+import io.orthant.client.api.TagSelection;
 import io.orthant.server.ingest.batch.IdScheme;
 import java.io.IOException;
 import java.util.HashMap;
@@ -14,16 +16,24 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Supplier;
 
-/** The parameters of aggregates, crosstabs and lookups. */
+/** The parameters of reports. */
 public final class ReportFields {
+    /** The encoding of a response. */
+    public enum Format {
+        JSON,
+        CSV
+    }
+
+    public static final Field<Format> FORMAT = Field.ofEnum("format", Format.class);
+    public static final Field<String> BASE = Field.ofText("base");
+    public static final Field<TagSelection.Sort> SORT = Field.ofEnum("sort", TagSelection.Sort.class);
+    public static final Field<Long> MIN_COUNT = new Field<>("min_count", false, JsonValues::readId);
     public static final Field<String> VALUE = Field.ofText("value");
 
     /** In millionths. */
-    public static final Field<List<Long>> BOUNDS =
-            new Field<>("bounds", false, parser -> JsonValues.readList(parser, JsonValues::readDecimal));
+    public static final Field<List<Long>> BOUNDS = Field.ofList("bounds", JsonValues::readDecimal);
 
-    public static final Field<List<Dimension>> DIMENSIONS =
-            new Field<>("dimensions", false, parser -> JsonValues.readList(parser, ReportFields::readDimension));
+    public static final Field<List<Dimension>> DIMENSIONS = Field.ofList("dimensions", ReportFields::readDimension);
 
     private ReportFields() {}
 
@@ -38,7 +48,23 @@ public final class ReportFields {
     }
 
     private static Dimension readDimension(JsonParser parser) throws IOException {
-        JsonValues.expectToken(parser, JsonToken.START_OBJECT, "an object");
+        Dimension dimension = parser.hasToken(JsonToken.VALUE_STRING)
+                ? Dimension.parse(parser.getText())
+                : readDimensionObject(parser);
+        String prefix = dimension.prefix();
+        List<NamedExpression> expressions = dimension.expressions();
+        if ((prefix == null) == (expressions == null) || (expressions != null && expressions.isEmpty())) {
+            throw new IllegalArgumentException("give either \"prefix\" or at least one of \"expressions\"");
+        }
+        if (expressions != null
+                && expressions.stream().map(NamedExpression::name).distinct().count() < expressions.size()) {
+            throw new IllegalArgumentException("two expressions have the same name");
+        }
+        return prefix == null ? dimension : Dimension.ofPrefix(TagNames.normalizePrefix(prefix));
+    }
+
+    private static Dimension readDimensionObject(JsonParser parser) throws IOException {
+        JsonValues.expectToken(parser, JsonToken.START_OBJECT, "an object or a string");
         String prefix = null;
         List<NamedExpression> expressions = null;
         Set<String> seenNames = new HashSet<>();
@@ -48,13 +74,6 @@ public final class ReportFields {
                 case "expressions" -> expressions = JsonValues.readList(parser, ReportFields::readNamedExpression);
                 default -> throw JsonValues.createUnknownFieldError(name, List.of("prefix", "expressions"));
             }
-        }
-        if ((prefix == null) == (expressions == null) || (expressions != null && expressions.isEmpty())) {
-            throw new IllegalArgumentException("give either \"prefix\" or at least one of \"expressions\"");
-        }
-        if (expressions != null
-                && expressions.stream().map(NamedExpression::name).distinct().count() < expressions.size()) {
-            throw new IllegalArgumentException("two expressions have the same name");
         }
         return new Dimension(prefix, expressions);
     }

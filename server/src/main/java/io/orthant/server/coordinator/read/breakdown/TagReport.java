@@ -34,21 +34,18 @@ import org.jspecify.annotations.Nullable;
 /**
  * Counts users per tag, for a breakdown or a tag listing. A round of the read protocol pins one fresh version per range;
  * then the evaluators sum their tag counts along a tree. If a node fails in between, both steps are repeated.
+ *
+ * @param baseQuery counts the base of a breakdown, on the same pinned versions as {@code query}
  */
-public record TagReport(CheckedJob check, Request.TagQuery query) {
+public record TagReport(
+        CheckedJob check, Request.TagQuery query, Request.@Nullable TagQuery baseQuery, TagSelection selection) {
     /** Bounds the largest message, at about 30 bytes per tag. */
     private static final int MAX_BREAKDOWN_TAG_COUNT = 1_000_000;
 
     private static final int MAX_LISTING_LIMIT = 100_000;
 
-    private record Totals(Response.TagTotals totals, CheckedJob.Answer answer) {
-        List<TagCount> toTagCounts() {
-            List<String> names = TagTotalsBuilder.decodeNames(totals);
-            return IntStream.range(0, names.size())
-                    .mapToObj(index -> new TagCount(names.get(index), totals.counts()[index]))
-                    .toList();
-        }
-    }
+    private record Totals(
+            Response.TagTotals totals, Response.@Nullable TagTotals baseTotals, CheckedJob.Answer answer) {}
 
     public static TagReport ofBreakdown(String expression, TagSelection selection, ReadOptions options) {
         Integer top = selection.top();
@@ -58,9 +55,11 @@ public record TagReport(CheckedJob check, Request.TagQuery query) {
         List<String> tags = selection.tags() == null
                 ? null
                 : selection.tags().stream().distinct().sorted(TagNames.ORDER).toList();
+        boolean sortsByIndex = selection.sort() == TagSelection.Sort.INDEX;
+        String base = selection.base() == null && sortsByIndex ? "ALL" : selection.base();
         // Listed tags are checked like operands, so that a typo does not read as a count of zero.
         List<String> checked = Stream.concat(
-                        Stream.of(expression),
+                        base == null ? Stream.of(expression) : Stream.of(expression, base),
                         tags == null ? Stream.empty() : tags.stream().map(TagNames::quote))
                 .toList();
         int limit = tags == null ? MAX_BREAKDOWN_TAG_COUNT + 1 : tags.size();
@@ -74,14 +73,18 @@ public record TagReport(CheckedJob check, Request.TagQuery query) {
                         null,
                         limit,
                         tags,
-                        top == null || tags != null ? 0 : TopTagPruning.chooseDivisor(top)));
+                        top == null || tags != null || sortsByIndex ? 0 : TopTagPruning.chooseDivisor(top)),
+                base == null ? null : new Request.TagQuery(base, prefix, null, limit, tags, 0),
+                selection);
     }
 
     public static TagReport ofListing(String prefix, @Nullable String fromTag, int limit, ReadOptions options) {
         ReadOptions.checkBounds("limit", limit, 1, MAX_LISTING_LIMIT);
         return new TagReport(
                 CheckedJob.parse(new Computation.CheckTags(List.of(), prefix)),
-                new Request.TagQuery("ALL", prefix, fromTag, limit + 1, null, 0));
+                new Request.TagQuery("ALL", prefix, fromTag, limit + 1, null, 0),
+                null,
+                TagSelection.ALL);
     }
 
     public boolean isWide() {
@@ -89,44 +92,44 @@ public record TagReport(CheckedJob check, Request.TagQuery query) {
     }
 
     public CompletableFuture<BreakdownResponse> readBreakdown(ReadContext context, @Nullable Integer top) {
-        return readTotals(context, 0)
-                .thenApplyAsync(
-                        result -> {
-                            if (result.totals().counts().length > MAX_BREAKDOWN_TAG_COUNT) {
-                                throw new OrthantException(
-                                        ErrorCode.LIMIT_EXCEEDED,
-                                        "a breakdown covers at most " + MAX_BREAKDOWN_TAG_COUNT
-                                                + " tags; use a longer prefix");
-                            }
-                            List<TagCount> tagCounts = result.toTagCounts();
-                            if (query.tags() != null && tagCounts.isEmpty()) {
-                                // An empty interval has no range that could report the listed tags.
-                                tagCounts = query.tags().stream()
-                                        .map(tag -> new TagCount(tag, 0))
-                                        .toList();
-                            }
-                            // The sort is stable, so ties stay in the order of their names.
-                            List<TagCount> largest = tagCounts.stream()
-                                    .sorted(Comparator.comparingLong(TagCount::count)
-                                            .reversed())
-                                    .limit(top == null ? Long.MAX_VALUE : top)
-                                    .toList();
-                            return new BreakdownResponse(
-                                    result.totals().audienceCount(),
-                                    largest,
-                                    result.answer().findUnverifiedTags(),
-                                    result.answer().findUnknownTags(),
-                                    result.answer().findMissingDays(),
-                                    null);
-                        },
-                        context.getBulkExecutor());
+        return readTotals(context, 0).thenApplyAsync(this::createBreakdown, context.getBulkExecutor());
+    }
+
+    private BreakdownResponse createBreakdown(Totals result) {
+        TagRanking.Counts audience = decodeCounts(result.totals());
+        TagRanking.Counts base = result.baseTotals() == null ? null : decodeCounts(result.baseTotals());
+        return new BreakdownResponse(
+                audience.total(),
+                TagRanking.rankTags(selection, audience, base),
+                result.answer().findUnverifiedTags(),
+                result.answer().findUnknownTags(),
+                result.answer().findMissingDays(),
+                null,
+                base == null ? null : base.total());
+    }
+
+    private TagRanking.Counts decodeCounts(Response.TagTotals totals) {
+        if (totals.counts().length > MAX_BREAKDOWN_TAG_COUNT) {
+            throw new OrthantException(
+                    ErrorCode.LIMIT_EXCEEDED,
+                    "a breakdown covers at most " + MAX_BREAKDOWN_TAG_COUNT + " tags; use a longer prefix");
+        }
+        List<String> names = TagTotalsBuilder.decodeNames(totals);
+        // An empty interval has no range that could report the listed tags.
+        return new TagRanking.Counts(
+                totals.audienceCount(),
+                query.tags() != null && names.isEmpty()
+                        ? query.tags().stream().map(tag -> new TagCount(tag, 0)).toList()
+                        : IntStream.range(0, names.size())
+                                .mapToObj(index -> new TagCount(names.get(index), totals.counts()[index]))
+                                .toList());
     }
 
     public CompletableFuture<TagsResponse> readListing(ReadContext context) {
         return readTotals(context, 0)
                 .thenApplyAsync(
                         result -> {
-                            List<TagCount> tags = result.toTagCounts();
+                            List<TagCount> tags = decodeCounts(result.totals()).tags();
                             return tags.size() < query.limit()
                                     ? new TagsResponse(tags, null)
                                     : new TagsResponse(
@@ -140,12 +143,28 @@ public record TagReport(CheckedJob check, Request.TagQuery query) {
         return check.runPinned(context).thenCompose(answer -> {
             long pinId = answer.read().pinId();
             List<Tile> tiles = answer.result().tiles();
-            return sumCounts(context, pinId, tiles, query).thenCompose(received -> {
+            return sumAllCounts(context, pinId, tiles, answer).thenCompose(totals -> {
                 context.releasePin(pinId, tiles);
-                return received instanceof Response.TagTotals totals
-                        ? CompletableFuture.completedFuture(new Totals(totals, answer))
+                return totals != null
+                        ? CompletableFuture.completedFuture(totals)
                         : context.awaitBackoff(failureCount).thenCompose(_ -> readTotals(context, failureCount + 1));
             });
+        });
+    }
+
+    /** Completes with null after a refusal. */
+    private CompletableFuture<@Nullable Totals> sumAllCounts(
+            ReadContext context, long pinId, List<Tile> tiles, CheckedJob.Answer answer) {
+        return sumCounts(context, pinId, tiles, query).thenCompose(received -> {
+            if (!(received instanceof Response.TagTotals totals)) {
+                return CompletableFuture.<@Nullable Totals>completedFuture(null);
+            }
+            return baseQuery == null
+                    ? CompletableFuture.<@Nullable Totals>completedFuture(new Totals(totals, null, answer))
+                    : sumCounts(context, pinId, tiles, baseQuery)
+                            .<@Nullable Totals>thenApply(base -> base instanceof Response.TagTotals baseTotals
+                                    ? new Totals(totals, baseTotals, answer)
+                                    : null);
         });
     }
 
