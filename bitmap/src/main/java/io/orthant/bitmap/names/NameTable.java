@@ -41,20 +41,20 @@ final class NameTable {
     static int computeHash(byte[] bytes, int offset, int length) {
         long hash = length;
         for (int index = 0; index < length; index += Long.BYTES) {
-            hash = (hash * HASH_FACTOR ^ readWord(bytes, offset + index, length - index)) * HASH_FACTOR;
+            hash = ((hash * HASH_FACTOR) ^ readWord(bytes, offset + index, length - index)) * HASH_FACTOR;
             hash ^= hash >>> Integer.SIZE;
         }
-        return (int) (hash * HASH_FACTOR >>> Integer.SIZE);
+        return (int) ((hash * HASH_FACTOR) >>> Integer.SIZE);
     }
 
     /** Returns up to eight of the {@code length} bytes at {@code offset}, as a little-endian number. */
     private static long readWord(byte[] bytes, int offset, int length) {
         if (offset + Long.BYTES <= bytes.length) {
-            return (long) WORDS.get(bytes, offset) & -1L >>> Byte.SIZE * Math.max(0, Long.BYTES - length);
+            return (long) WORDS.get(bytes, offset) & (-1L >>> (Byte.SIZE * Math.max(0, Long.BYTES - length)));
         }
         long word = 0;
         for (int index = 0; index < length; index++) {
-            word |= Byte.toUnsignedLong(bytes[offset + index]) << Byte.SIZE * index;
+            word |= Byte.toUnsignedLong(bytes[offset + index]) << (Byte.SIZE * index);
         }
         return word;
     }

@@ -90,7 +90,7 @@ public final class Fields {
 
     /** {@code scheme} is called for each request, because a node learns the ID type only when its cluster is founded. */
     public static Field<Updates> createUpdates(Supplier<IdScheme> scheme) {
-        return new Field<>(UPDATES_NAME, false, parser -> UpdatesReader.readUpdates(parser, scheme.get()));
+        return new Field<>(UPDATES_NAME, false, new UpdatesReader.FieldReader(scheme));
     }
 
     public static Field<IdSet> createUserIds(Supplier<IdScheme> scheme) {

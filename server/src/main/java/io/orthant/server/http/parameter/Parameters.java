@@ -14,6 +14,7 @@ import io.orthant.bitmap.expression.TagNames;
 import io.orthant.bitmap.ids.IdSet;
 import io.orthant.client.ErrorCode;
 import io.orthant.client.OrthantException;
+import io.orthant.server.ingest.batch.IdScheme;
 import java.io.CharConversionException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -23,6 +24,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -51,6 +53,31 @@ public final class Parameters {
 
     /** Parses a JSON object from the first {@code length} of {@code bytes}; an empty body has no fields. */
     public static Parameters parseJson(byte[] bytes, int length, List<Field<?>> fields) {
+        Parameters scanned = tryScanUpdates(bytes, length, fields);
+        return scanned != null ? scanned : parseTokens(bytes, length, fields);
+    }
+
+    /** Returns null unless {@link UpdatesScanner} takes the body and the rest is valid, so that every error has its true position. */
+    static @Nullable Parameters tryScanUpdates(byte[] bytes, int length, List<Field<?>> fields) {
+        Field<?> field = findField(fields, Fields.UPDATES_NAME);
+        UpdatesScanner.Result result = field != null
+                        && field.reader() instanceof UpdatesReader.FieldReader(Supplier<IdScheme> scheme)
+                        && !scheme.get().hasStrings()
+                ? UpdatesScanner.scanBody(bytes, length, FACTORY)
+                : null;
+        if (result == null) {
+            return null;
+        }
+        try {
+            Parameters parameters = parseTokens(result.remainder(), result.remainder().length, fields);
+            // No other field accepts a nested one of this name, so the scanner has read this field's array.
+            return parameters.values.replace(Fields.UPDATES_NAME, result.updates()) == null ? null : parameters;
+        } catch (OrthantException e) {
+            return null;
+        }
+    }
+
+    static Parameters parseTokens(byte[] bytes, int length, List<Field<?>> fields) {
         try (JsonParser parser = FACTORY.createParser(bytes, 0, length)) {
             return parser.nextToken() == null ? EMPTY : readObject(parser, fields);
         } catch (StreamConstraintsException e) {

@@ -42,7 +42,7 @@ final class UpdatesReader {
         this.scheme = scheme;
     }
 
-    static Updates readUpdates(JsonParser parser, IdScheme scheme) throws IOException {
+    private static Updates readUpdates(JsonParser parser, IdScheme scheme) throws IOException {
         JsonValues.expectToken(parser, JsonToken.START_ARRAY, "an array");
         UpdatesReader reader = new UpdatesReader(scheme);
         while (parser.nextToken() != JsonToken.END_ARRAY) {
