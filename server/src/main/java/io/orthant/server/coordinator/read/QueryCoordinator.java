@@ -368,12 +368,13 @@ public final class QueryCoordinator {
     /** Returns one page of the tags of {@code prefix}, from {@code fromTag} on. It reads no members. */
     public CompletableFuture<IdleTimes> readIdleTimes(String prefix, String fromTag, long timeoutMillis) {
         Job job = new Job(new Computation.ReadIdleTimes(prefix, fromTag));
-        return submitResult(
-                true,
-                List.of(),
+        return submitRequest(
                 new ReadOptions(IdInterval.ALL, true, timeoutMillis),
-                context -> context.runJob(job, IdInterval.ALL, Query.Mode.BULK)
-                        .thenApplyAsync(IdleTimes::of, context.getBulkExecutor()));
+                false,
+                admitted -> jobAdmission.runIdleTimeQuery(
+                        admitted,
+                        context -> context.runJob(job, IdInterval.ALL, Query.Mode.BULK)
+                                .thenApplyAsync(IdleTimes::of, context.getBulkExecutor())));
     }
 
     /** Unpins a version on this node for the caller to release; null if it is gone. Only the event loop may call it. */

@@ -68,6 +68,7 @@ class ResultMemoryTest {
             return 0;
         });
         List<CompletableFuture<OverlapResponse>> overlaps = startOverlaps(OPTIONS);
+        cluster.simulation.waitUntil(() -> !bulkCalls.isEmpty(), Duration.ofMillis(50));
         cluster.simulation.runFor(Duration.ofMillis(3));
 
         assertThat(bulkCalls).hasSizeBetween(MAX_ACTIVE_COUNT / 2, MAX_ACTIVE_COUNT);

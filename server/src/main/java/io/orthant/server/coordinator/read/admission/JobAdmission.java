@@ -24,8 +24,11 @@ public final class JobAdmission {
 
     /** The largest page takes about 30 MiB on its way to JSON. */
     private static final int MIN_LARGE_RESULT_MEBIBYTES = 32;
-    /** A breakdown over 600,000 tags, or the idle times of 400 ranges. A smaller heap holds fewer tags. */
+    /** A breakdown over 600,000 tags. A smaller heap holds fewer tags. */
     private static final int MAX_LARGE_RESULT_MEBIBYTES = 64;
+
+    /** Until they are merged, the pages of 400 ranges take 20 MB with names of 30 bytes, and this with the longest. */
+    private static final long IDLE_TIME_PAGE_BYTES = 64 << 20;
 
     private final EventLoop loop;
     private final ResultMemory narrowMemory;
@@ -65,6 +68,16 @@ public final class JobAdmission {
             List<Operand> operands, ReadContext context, Function<ReadContext, CompletableFuture<T>> reader) {
         return runWithLease(
                 largeMemory.createLease(context.options().clientId(), largeResultBytes), operands, context, reader);
+    }
+
+    /** Reads a page of idle times, which every range fills with names of its own. */
+    public <T> CompletableFuture<T> runIdleTimeQuery(
+            ReadContext context, Function<ReadContext, CompletableFuture<T>> reader) {
+        return runWithLease(
+                largeMemory.createLease(context.options().clientId(), IDLE_TIME_PAGE_BYTES),
+                List.of(),
+                context,
+                reader);
     }
 
     private <T> CompletableFuture<T> runWithLease(
