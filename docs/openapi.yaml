@@ -1181,6 +1181,66 @@ paths:
               schema: { $ref: "#/components/schemas/BackupSummary" }
         default: { $ref: "#/components/responses/Problem" }
 
+  /v1/admin/backup/list:
+    post:
+      operationId: listBackups
+      tags: [Backups]
+      summary: List the backups in the backup location, and the schedule
+      x-role: admin
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: { $ref: "#/components/schemas/CommonFields" }
+      responses:
+        "200":
+          description: The complete backups, oldest first, and the directories without a readable manifest.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [backups, incomplete]
+                properties:
+                  backups: { type: array, items: { $ref: "#/components/schemas/BackupSummary" } }
+                  incomplete:
+                    type: array
+                    items:
+                      type: object
+                      required: [name, detail]
+                      properties:
+                        name: { type: string }
+                        detail: { type: string }
+                  schedule:
+                    type: [object, "null"]
+                    required: [interval_seconds, offset_seconds, keep_count]
+                    properties:
+                      interval_seconds: { type: integer }
+                      offset_seconds: { type: integer }
+                      keep_count: { type: integer }
+        default: { $ref: "#/components/responses/Problem" }
+
+  /v1/admin/backup/schedule:
+    post:
+      operationId: setBackupSchedule
+      tags: [Backups]
+      summary: Set the schedule of backups, or end it with a request that has none of its fields
+      x-role: admin
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              allOf:
+                - $ref: "#/components/schemas/FencedFields"
+                - type: object
+                  properties:
+                    interval_seconds: { type: integer, minimum: 1 }
+                    offset_seconds: { type: integer, minimum: 1, description: The intervals start this long after midnight UTC. Absent is 0. }
+                    keep_count: { type: integer, minimum: 1, description: The newest scheduled backups that are kept. Absent is 7. }
+      responses:
+        "200": { $ref: "#/components/responses/FencedDone" }
+        default: { $ref: "#/components/responses/Problem" }
+
   /v1/admin/restore:
     post:
       operationId: restoreBackup
@@ -1199,6 +1259,9 @@ paths:
                   required: [name]
                   properties:
                     name: { type: string }
+                    skip_erasures: { type: boolean, description: Also restores the users who were erased after the backup. }
+                    allow_missing_erasures: { type: boolean, description: Restores although the backup location lacks some erasures. }
+                    new_data_set: { type: boolean, description: "This cluster's erasures and schedule never touch the backups of the original." }
       responses:
         "200":
           description: Success.
@@ -1872,6 +1935,7 @@ components:
         byte_count: { $ref: "#/components/schemas/Size" }
         user_count: { $ref: "#/components/schemas/Size" }
         pair_count: { $ref: "#/components/schemas/Size" }
+        erased_user_count: { $ref: "#/components/schemas/Size", description: The users of the backup that a restore has omitted. }
     Principal:
       type: object
       required: [name, roles, allow_new_users]

@@ -259,6 +259,9 @@ def test_backups(client, large_cluster, id_type):
     backup = client.create_backup(api.CreateBackupRequest(name=id_type))
     assert backup.user_count == count_users(client, "ALL")
     assert client.verify_backup(api.VerifyBackupRequest(name=id_type)) == backup
+    assert backup in client.list_backups(api.CommonFields()).backups
+    client.set_backup_schedule(api.SetBackupScheduleRequest())
+    assert client.list_backups(api.CommonFields()).schedule is None
     token = large_cluster.restore_backup(api.RestoreBackupRequest(name=id_type, prepare=True)).fencing_token
     restored = large_cluster.restore_backup(api.RestoreBackupRequest(name=id_type, fencing_token=token))
     assert restored.user_count == backup.user_count

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.net.HttpURLConnection;
+import java.nio.file.AccessDeniedException;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.NoSuchFileException;
 import java.time.Duration;
@@ -197,6 +198,7 @@ public final class S3Storage implements Storage {
         } catch (S3Exception e) {
             throw switch (e.statusCode()) {
                 case HttpURLConnection.HTTP_NOT_FOUND -> new NoSuchFileException(toUrl(path));
+                case HttpURLConnection.HTTP_FORBIDDEN -> new AccessDeniedException(toUrl(path), null, e.getMessage());
                 case HttpURLConnection.HTTP_PRECON_FAILED -> new FileAlreadyExistsException(toUrl(path));
                 default -> new IOException(toUrl(path) + ": " + e.getMessage(), e);
             };

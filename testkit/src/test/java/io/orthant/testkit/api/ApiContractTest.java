@@ -336,6 +336,11 @@ class ApiContractTest {
                 .expectProblem(409, "conflict", "authentication");
         api.post("/v1/admin/backup", "{'name': 'first'}").expectSuccess();
         api.post("/v1/admin/backup/verify", "{'name': 'first'}").expectSuccess();
+        assertThat(api.post("/v1/admin/backup/list", "{}").getJson().findValuesAsText("name"))
+                .containsExactly("first");
+        api.post("/v1/admin/backup/schedule", "{'keep_count': 3}")
+                .expectProblem(400, "invalid_request", "interval_seconds");
+        api.post("/v1/admin/backup/schedule", "{}").expectJson("{}");
         api.post("/v1/admin/restore/abandon", "{}").expectJson("{'outcome': 'no_restore'}");
     }
 

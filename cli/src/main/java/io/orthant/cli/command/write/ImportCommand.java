@@ -7,6 +7,7 @@ import io.orthant.cli.importing.AttributeCheck;
 import io.orthant.cli.importing.BulkImport;
 import io.orthant.cli.importing.prefix.PrefixReplace;
 import io.orthant.cli.importing.source.ImportSettings;
+import io.orthant.cli.importing.source.ObjectDownloads;
 import io.orthant.client.OrthantClient;
 import io.orthant.client.api.ImportFormat;
 import io.orthant.client.api.TableColumns;
@@ -39,8 +40,9 @@ public final class ImportCommand implements Callable<Integer> {
     @Parameters(
             arity = "1..*",
             paramLabel = "FILE",
-            description = "Files, directories, zip archives, or - for standard input.")
-    private List<Path> paths = List.of();
+            description =
+                    "Files, directories, zip archives, s3:// URLs of objects or prefixes, or - for standard input.")
+    private List<String> arguments = List.of();
 
     @Option(names = "--tag", paramLabel = "TAG", description = "Add all IDs to this tag.")
     private @Nullable String tag;
@@ -116,6 +118,16 @@ public final class ImportCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException, InterruptedException {
+        try (ObjectDownloads downloads = new ObjectDownloads()) {
+            try {
+                return runImport(downloads);
+            } catch (RuntimeException e) {
+                throw downloads.restoreUrls(e);
+            }
+        }
+    }
+
+    private int runImport(ObjectDownloads downloads) throws IOException, InterruptedException {
         TableColumns columns = rows.createColumns().withMixedIds(allowsMixedIds);
         if ((increments || incrementId != null) && (replaces || !columns.rules().hasSums())) {
             throw new IllegalArgumentException("--increment needs --sum or --count-rows, and excludes --replace");
@@ -148,11 +160,11 @@ public final class ImportCommand implements Callable<Integer> {
         boolean isInteractive = Terminal.isInteractive();
         String lineStart = isInteractive ? "\r\u001B[K" : "";
         if (isInOrder) {
-            System.err.println("Loading in this order: "
-                    + String.join(", ", paths.stream().map(Path::toString).toList()));
+            System.err.println("Loading in this order: " + String.join(", ", arguments));
         }
         long startNanos = System.nanoTime();
-        Consumer<String> warnings = warning -> System.err.println(lineStart + "orthant: warning: " + warning);
+        Consumer<String> warnings =
+                warning -> System.err.println(lineStart + "orthant: warning: " + downloads.restoreUrls(warning));
         try (OrthantClient client = connection.connect();
                 PrefixReplace replace = prefix == null
                         ? null
@@ -160,6 +172,7 @@ public final class ImportCommand implements Callable<Integer> {
             if (lacksMode) {
                 AttributeCheck.checkPlainAdd(client, columns);
             }
+            List<Path> paths = downloads.resolveArguments(arguments, System.err::println);
             BulkImport bulkImport = new BulkImport(client, settings, warnings);
             Supplier<String> progress = () -> replace == null
                     ? describe(bulkImport.getProgress())

@@ -31,7 +31,7 @@ import org.jspecify.annotations.Nullable;
  * directory, where those of failed tasks remain, and list the committed ones in a log.
  */
 final class CommitLogs {
-    private static final String SINK_LOG_NAME = "_spark_metadata";
+    static final String SINK_LOG_NAME = "_spark_metadata";
     private static final String STARTED_PREFIX = "_started_";
     private static final String COMMITTED_PREFIX = "_committed_";
     private static final Pattern BATCH_NAME = Pattern.compile("[0-9]+(\\.compact)?");
@@ -120,7 +120,7 @@ final class CommitLogs {
         return openers;
     }
 
-    private static boolean isLogPath(String path) {
+    static boolean isLogPath(String path) {
         return path.contains(SINK_LOG_NAME) || path.contains(STARTED_PREFIX) || path.contains(COMMITTED_PREFIX);
     }
 

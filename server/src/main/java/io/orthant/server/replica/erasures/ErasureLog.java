@@ -11,6 +11,7 @@ import io.orthant.server.codec.RecordCodec;
 import io.orthant.server.replica.streams.StreamTable;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Base64;
 import java.util.List;
 import java.util.Map;
@@ -99,6 +100,22 @@ public final class ErasureLog {
         return dataSetId == NO_DATA_SET && lastSequence == 0 && filter.isEmpty()
                 ? ""
                 : Base64.getEncoder().encodeToString(encode());
+    }
+
+    @Override
+    public boolean equals(@Nullable Object other) {
+        return other == this || (other instanceof ErasureLog log && Arrays.equals(encode(), log.encode()));
+    }
+
+    @Override
+    public int hashCode() {
+        return Arrays.hashCode(encode());
+    }
+
+    @Override
+    public String toString() {
+        return "ErasureLog[dataSetId=" + dataSetId + ", lastSequence=" + lastSequence + ", pendingCount="
+                + pending.size() + ", hashCode=" + hashCode() + "]";
     }
 
     public long getDataSetId() {

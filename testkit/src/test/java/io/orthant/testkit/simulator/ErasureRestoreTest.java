@@ -1,0 +1,46 @@
+package io.orthant.testkit.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.orthant.bitmap.ids.IdSet;
+import io.orthant.bitmap.ids.UpdateBatch;
+import io.orthant.client.api.IdType;
+import java.util.SplittableRandom;
+import java.util.stream.LongStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** {@code -Derasure.seeds=N} runs more seeds. */
+class ErasureRestoreTest {
+    static LongStream listSeeds() {
+        return LongStream.rangeClosed(1, Long.getLong("erasure.seeds", 12));
+    }
+
+    @ParameterizedTest
+    @MethodSource("listSeeds")
+    void restoreAndReplayEqualTheOriginalCluster(long seed) {
+        new ErasureRun(seed, seed % 2 == 0 ? IdType.STRING : IdType.INTEGER).runAndCheck();
+    }
+
+    /** Each deletion fills the pending erasures of its range, so the next one waits for the location or for the gap. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void massDeletionLeavesAGapOnlyIfTheLocationIsDown(boolean isLocationDown) {
+        ErasureRun run = new ErasureRun(1, IdType.INTEGER);
+        ErasureRun.Backup earlier = run.createBackup();
+        run.setLocationDown(isLocationDown);
+        SplittableRandom random = new SplittableRandom(1);
+
+        for (int index = 0; index < 3; index++) {
+            IdSet userIds =
+                    IdSet.of(random.longs(250_000, 1L << 40, Long.MAX_VALUE).toArray());
+            run.awaitResult(run.sendErasure(UpdateBatch.Kind.DELETE_USERS, userIds));
+        }
+        ErasureRun.Backup later = run.createBackup();
+        run.awaitShipping();
+
+        assertThat(run.hasGap(earlier)).isEqualTo(isLocationDown);
+        assertThat(run.hasGap(later)).isFalse();
+    }
+}
