@@ -15,7 +15,6 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Objects;
-import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.jspecify.annotations.Nullable;
 
 /** Keeps invalid records, one JSON object per line. Only this user can read it, since records name users. */
@@ -42,8 +41,7 @@ final class DeadLetterFile implements Closeable {
         }
     }
 
-    void appendRecord(ConsumerRecord<byte[], byte[]> record, String error) throws IOException {
-        Entry entry = new Entry(record.topic(), record.partition(), record.offset(), error, record.value());
+    void appendEntry(Entry entry) throws IOException {
         Channels.newOutputStream(channel)
                 .write((Json.MAPPER.writeValueAsString(entry) + "\n").getBytes(StandardCharsets.UTF_8));
         hasUnsyncedEntry = true;

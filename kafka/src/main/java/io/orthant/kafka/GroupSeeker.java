@@ -4,6 +4,7 @@ import io.orthant.bitmap.IdInterval;
 import io.orthant.client.OrthantException;
 import io.orthant.client.api.StreamChange;
 import io.orthant.client.api.StreamPosition;
+import io.orthant.server.replica.streams.OverflowMarker;
 import io.orthant.server.replica.streams.PositionMap;
 import java.io.IOException;
 import java.time.Instant;
@@ -24,7 +25,8 @@ import org.apache.kafka.common.errors.GroupIdNotFoundException;
 /** {@code orthant ingest seek}: sets or deletes the positions of a stopped group in all ranges. */
 public final class GroupSeeker {
     /** What follows the group in the name of a stream or a cursor. It excludes other groups whose names continue with a slash. */
-    private static final Pattern PARTITION_NAME = Pattern.compile("[^/]+/[0-9]+(" + KafkaGroup.PRODUCER_SUFFIX + ")?");
+    private static final Pattern PARTITION_NAME =
+            Pattern.compile("([^/]+/[0-9]+)(" + KafkaGroup.PRODUCER_SUFFIX + "|" + OverflowMarker.STREAM_SUFFIX + ")?");
 
     /** Where a partition continues. */
     public sealed interface Target {
@@ -137,7 +139,10 @@ public final class GroupSeeker {
             awaitResult(sender.changeStreams(seeks));
             awaitResult(sender.changeStreams(deletions));
             return deletions.stream()
-                    .map(deletion -> deletion.stream().replace(KafkaGroup.PRODUCER_SUFFIX, ""))
+                    .map(deletion -> PARTITION_NAME
+                            .matcher(deletion.stream()
+                                    .substring(group.getStreamPrefix().length()))
+                            .replaceFirst("$1"))
                     .distinct()
                     .count();
         });

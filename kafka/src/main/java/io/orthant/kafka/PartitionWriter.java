@@ -8,6 +8,7 @@ import io.orthant.client.api.StreamSegment;
 import io.orthant.client.api.StreamsResponse;
 import io.orthant.client.api.Update;
 import io.orthant.server.ingest.batch.IdScheme;
+import io.orthant.server.replica.streams.OverflowMarker;
 import java.math.BigDecimal;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -70,6 +71,10 @@ final class PartitionWriter {
     private final PartitionPosition highestStartPosition;
     private final Deque<Entry> backlog = new ArrayDeque<>();
     private final List<Entry> batch = new ArrayList<>();
+
+    /** They delete the {@link OverflowMarker}s of reported overflows. */
+    private final List<RetriedCall<?>> confirmations = new ArrayList<>();
+
     private long backlogWeight;
 
     /** The pairs in the first request of the batch. */
@@ -94,6 +99,10 @@ final class PartitionWriter {
         storedPosition = readPosition;
         partitionCount = readPosition.partitionCount();
         orderedPartitionCount = readPosition.orderedPartitionCount();
+        for (OverflowMarker marker : start.overflows()) {
+            runReport(() -> services.validator().reportOverflow(partition, marker));
+            confirmReports(stream, marker.endOffset());
+        }
     }
 
     /** @throws IllegalArgumentException if the record is invalid, and cannot be set aside */
@@ -154,7 +163,7 @@ final class PartitionWriter {
 
     /** Returns whether nothing is left to send without further records. */
     boolean isIdle() {
-        return isStale() || (batch.isEmpty() && (backlog.isEmpty() || refusal != null));
+        return isStale() || (batch.isEmpty() && confirmations.isEmpty() && (backlog.isEmpty() || refusal != null));
     }
 
     /** Returns whether a range has returned to an earlier state or another epoch, so that a new writer must start from the ranges' offsets. */
@@ -232,6 +241,7 @@ final class PartitionWriter {
      * @throws OrthantException if a retry cannot help
      */
     long sendRecords() {
+        confirmations.removeIf(call -> call.pollResult() != null);
         long pairCount = 0;
         try {
             pairCount = pollResponse();
@@ -259,6 +269,7 @@ final class PartitionWriter {
         request = null;
         if (response.overflows() != null) {
             reportOverflows(response.overflows());
+            confirmReports(sent.advance().stream(), sent.advance().position().offset());
         }
         return recordResponse(sent.advance(), response.segments()) ? acknowledgeBatch() : 0;
     }
@@ -273,15 +284,27 @@ final class PartitionWriter {
             }
             for (Overflow increment : listIncrements(entry.updates().getFirst())) {
                 if (remainingCounts.merge(increment, -1L, Long::sum) >= 0) {
-                    try {
-                        services.validator().reportOverflow(Objects.requireNonNull(entry.record()), increment);
-                    } catch (IllegalArgumentException e) {
-                        refusal = refusal == null ? e : refusal;
-                    }
+                    runReport(() ->
+                            services.validator().reportOverflow(Objects.requireNonNull(entry.record()), increment));
                 }
             }
         }
+    }
+
+    private void runReport(Runnable report) {
+        try {
+            report.run();
+        } catch (IllegalArgumentException e) {
+            refusal = refusal == null ? e : refusal;
+        }
+    }
+
+    private void confirmReports(String stream, long endOffset) {
         services.validator().syncDeadLetters();
+        List<StreamChange> deletion = List.of(OverflowMarker.createDeletion(stream, endOffset));
+        confirmations.add(new RetriedCall<>(
+                partition + ": confirming the report of an overflow again",
+                () -> services.sender().changeStreams(deletion)));
     }
 
     /** Returns the pairs as a node applies them: one per user, with the sum of its values. */

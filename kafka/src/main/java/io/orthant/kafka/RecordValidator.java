@@ -2,10 +2,12 @@ package io.orthant.kafka;
 
 import io.orthant.client.api.Overflow;
 import io.orthant.client.api.Update;
+import io.orthant.server.replica.streams.OverflowMarker;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -33,31 +35,52 @@ final class RecordValidator {
     }
 
     synchronized void setRecordAside(ConsumerRecord<byte[], byte[]> record, String cause) {
-        String error = "invalid record in " + describeRecord(record) + ": " + cause;
+        DeadLetterFile.Entry entry = createEntry(record, cause);
+        String error = "invalid record in " + describeEntry(entry) + ": " + cause;
         if (deadLetters == null) {
             throw new IllegalArgumentException(error + "; to set such records aside, use --dead-letter-file");
         }
+        appendEntry(deadLetters, entry, error);
+    }
+
+    private static void appendEntry(DeadLetterFile file, DeadLetterFile.Entry entry, String error) {
         try {
-            deadLetters.appendRecord(record, cause);
+            file.appendEntry(entry);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
         LOGGER.warn("{}", error);
     }
 
+    private static DeadLetterFile.Entry createEntry(ConsumerRecord<byte[], byte[]> record, String cause) {
+        return new DeadLetterFile.Entry(record.topic(), record.partition(), record.offset(), cause, record.value());
+    }
+
     /** Reports a record of which only the increments that overflowed are not applied. Its offset is stored already. */
-    synchronized void reportOverflow(ConsumerRecord<byte[], byte[]> record, Overflow overflow) {
-        String cause = overflow.describe() + "; the record's other increments are applied";
+    void reportOverflow(ConsumerRecord<byte[], byte[]> record, Overflow overflow) {
+        reportOverflow(createEntry(record, overflow.describe() + "; the record's other increments are applied"));
+    }
+
+    /** Reports an overflow of which only the offsets of its request are known. */
+    void reportOverflow(TopicPartition partition, OverflowMarker marker) {
+        String cause = "an increment of the records from this offset to " + (marker.endOffset() - 1)
+                + " was not applied, since its sum would reach 10^12, and the consumer ended before it had confirmed"
+                + " the report; all other increments are applied";
+        reportOverflow(
+                new DeadLetterFile.Entry(partition.topic(), partition.partition(), marker.firstOffset(), cause, null));
+    }
+
+    private synchronized void reportOverflow(DeadLetterFile.Entry entry) {
+        String error = "overflow in " + describeEntry(entry) + ": " + entry.error();
         if (deadLetters == null) {
-            String error = "overflow in " + describeRecord(record) + ": " + cause;
             LOGGER.error("{}", error);
             throw new IllegalArgumentException(error + ". The next start continues after it");
         }
-        setRecordAside(record, cause);
+        appendEntry(deadLetters, entry, error);
     }
 
-    private static String describeRecord(ConsumerRecord<byte[], byte[]> record) {
-        return "topic " + record.topic() + ", partition " + record.partition() + ", at offset " + record.offset();
+    private static String describeEntry(DeadLetterFile.Entry entry) {
+        return "topic " + entry.topic() + ", partition " + entry.partition() + ", at offset " + entry.offset();
     }
 
     /** An offset may pass a record that was set aside only after this. */

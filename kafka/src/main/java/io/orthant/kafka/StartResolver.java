@@ -3,6 +3,7 @@ package io.orthant.kafka;
 import io.orthant.bitmap.IdInterval;
 import io.orthant.client.api.StreamChange;
 import io.orthant.client.api.StreamPosition;
+import io.orthant.server.replica.streams.OverflowMarker;
 import io.orthant.server.replica.streams.PositionMap;
 import java.time.Duration;
 import java.util.Comparator;
@@ -34,13 +35,15 @@ final class StartResolver {
      * @param lowest has the highest partition count of all ranges, and their lowest ordered one
      * @param creation the seek for the ranges that lack the stream
      * @param cleanup the deletion of a cursor, which must follow the creation
+     * @param overflows those whose report an earlier consumer has not confirmed
      */
     record Start(
             PositionMap positions,
             PartitionPosition lowest,
             PartitionPosition highest,
             List<StreamChange> creation,
-            List<StreamChange> cleanup) {}
+            List<StreamChange> cleanup,
+            List<OverflowMarker> overflows) {}
 
     private final KafkaIngest.Settings settings;
     private final KafkaGroup group;
@@ -81,7 +84,9 @@ final class StartResolver {
                                         .orElseThrow()),
                 parsed.getLast(),
                 creation,
-                cursor.epoch() == 0 ? List.of() : List.of(StreamChange.ofDelete(cursorStream, cursor.epoch())));
+                cursor.epoch() == 0 ? List.of() : List.of(StreamChange.ofDelete(cursorStream, cursor.epoch())),
+                OverflowMarker.listMarkers(
+                        stream, streams.getOrDefault(OverflowMarker.getMarkerStream(stream), PositionMap.ABSENT)));
     }
 
     /** A range from before a seek may lack records that the seek has skipped, or have those that it should repeat. */

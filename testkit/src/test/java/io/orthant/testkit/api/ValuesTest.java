@@ -3,6 +3,7 @@ package io.orthant.testkit.api;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.orthant.bitmap.ids.StringId;
 import io.orthant.client.OrthantClient;
 import io.orthant.client.OverflowException;
 import io.orthant.client.Producer;
@@ -10,6 +11,7 @@ import io.orthant.client.api.IdType;
 import io.orthant.client.api.Overflow;
 import io.orthant.client.api.Update;
 import io.orthant.client.api.UserMatches;
+import io.orthant.server.ingest.batch.IdScheme;
 import io.orthant.testkit.cluster.TestCluster;
 import java.io.IOException;
 import java.math.BigDecimal;
@@ -107,7 +109,14 @@ class ValuesTest {
         client.update(List.of(Update.put("large", userIds, parseDecimals(LARGEST, LARGEST, "5"))));
         List<Update> increments = List.of(Update.increment("large", userIds, parseDecimals("1", "0.000001", "2")));
 
-        for (int attempt = 0; attempt < 2; attempt++) {
+        for (int attempt = 0; attempt < 3; attempt++) {
+            if (attempt == 2) {
+                // The duplicate then reaches each user in a range of its own.
+                userIds.stream()
+                        .mapToLong(userId -> findPosition(client, userId) & ~0xFFFFL)
+                        .filter(atId -> atId > 0)
+                        .forEach(client.getAdmin()::split);
+            }
             assertThatThrownBy(
                             () -> client.updateAsync(increments, "overflows", 1).join())
                     .cause()
@@ -121,6 +130,12 @@ class ValuesTest {
         assertThat(client.count("large == 7")).isEqualTo(1);
         assertThat(client.count("SUM(" + "large, ".repeat(10) + "large) == 10999999999999.999989"))
                 .isEqualTo(2);
+    }
+
+    private static long findPosition(OrthantClient client, String userId) {
+        return client.getIdType() == IdType.STRING
+                ? StringId.parse(userId, IdScheme.of(IdType.STRING).hash()).getPosition()
+                : Long.parseLong(userId);
     }
 
     private void checkRefusals(OrthantClient client) {

@@ -133,6 +133,29 @@ class KafkaValuesTest extends KafkaTestBase {
         assertThat(ingestToEnd(topic)).isZero();
     }
 
+    @Test
+    void overflowIsReportedOnceAfterACrashBeforeItsResponse(@TempDir Path directory) throws Exception {
+        String topic = "crashed-overflows";
+        produceRecords(topic, "{'op':'put','tag':'crashed','user_id':8,'value':9e11}");
+        ingestToEnd(topic);
+        broker.produceValue(topic, 0, "{\"op\":\"increment\",\"tag\":\"crashed\",\"user_id\":8,\"value\":9e11}");
+        broker.flushRecords();
+        Path deadLetters = directory.resolve("dead-letters.jsonl");
+
+        assertThatThrownBy(() -> ingestToEnd(
+                        topic,
+                        interceptUpdates((changes, updates) ->
+                                client.changeStreamsAsync(changes, updates).thenCompose(_ -> createCrash()))))
+                .hasMessageContaining("crash");
+        new Ingest(topic).withDeadLetters(deadLetters).runToEnd();
+        new Ingest(topic).withDeadLetters(deadLetters).runToEnd();
+
+        assertThat(Files.readAllLines(deadLetters))
+                .singleElement()
+                .asString()
+                .contains("\"offset\":1", "from this offset to 1 was not applied");
+    }
+
     private static void produceRecords(String topic, String... values) throws Exception {
         broker.createTopic(topic, 1);
         for (String value : values) {

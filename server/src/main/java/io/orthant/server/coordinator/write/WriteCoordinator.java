@@ -28,6 +28,7 @@ import io.orthant.server.replica.range.LocalReplicas;
 import io.orthant.server.replica.range.Operation;
 import io.orthant.server.replica.range.RestoreStep;
 import io.orthant.server.replica.range.Write;
+import io.orthant.server.replica.state.OverflowRanks;
 import io.orthant.server.replica.streams.IngestReply;
 import io.orthant.server.replica.streams.StreamTable;
 import io.orthant.server.replica.tags.TagStep;
@@ -129,11 +130,14 @@ public final class WriteCoordinator {
                                     StreamTable.joinResults(replies.stream()
                                             .map(IngestReply::segments)
                                             .toList()),
-                                    replies.stream()
-                                            .map(IngestReply::overflows)
-                                            .filter(bytes -> bytes.length > 0)
-                                            .map(UpdateBatch::wrap)
-                                            .toList());
+                                    batch == null
+                                            ? List.of()
+                                            : OverflowRanks.selectIncrements(
+                                                    batch,
+                                                    replies.stream()
+                                                            .map(IngestReply::overflows)
+                                                            .filter(bytes -> bytes.length > 0)
+                                                            .toList()));
                         },
                         task -> environment.workers().execute(Workers.Priority.WRITE, task));
     }
@@ -146,13 +150,12 @@ public final class WriteCoordinator {
     /** Like {@link #update}. A result with overflows, which may be many, completes on a worker. */
     public CompletableFuture<WithOverflows<Long>> updateValues(UpdateBatch batch, WriteOptions options) {
         return update(batch, options, null, true).thenCompose(result -> {
-            WithOverflows<Long> reply = new WithOverflows<>(
-                    result.count(),
-                    result.payloads().stream().map(UpdateBatch::wrap).toList());
-            return reply.overflows().isEmpty()
-                    ? CompletableFuture.completedFuture(reply)
-                    : CompletableFuture.supplyAsync(
-                            () -> reply, task -> environment.workers().execute(Workers.Priority.WRITE, task));
+            if (result.payloads().isEmpty()) {
+                return CompletableFuture.completedFuture(new WithOverflows<>(result.count(), List.of()));
+            }
+            return CompletableFuture.supplyAsync(
+                    () -> new WithOverflows<>(result.count(), OverflowRanks.selectIncrements(batch, result.payloads())),
+                    task -> environment.workers().execute(Workers.Priority.WRITE, task));
         });
     }
 

@@ -34,6 +34,7 @@ import io.orthant.server.replica.range.TagImage;
 import io.orthant.server.replica.range.TagRecordExpiry;
 import io.orthant.server.replica.range.Write;
 import io.orthant.server.replica.streams.IngestReply;
+import io.orthant.server.replica.streams.OverflowMarker;
 import io.orthant.server.replica.streams.StreamTable;
 import io.orthant.server.replica.tags.TagFormat3;
 import io.orthant.server.replica.tags.TagOperationRegistry;
@@ -317,21 +318,22 @@ public final class RangeState {
         return new Result.Completed(Outcome.DONE, count, overflows);
     }
 
-    /** Returns the encoded increments of {@code bytes} that have overflowed, in the last update if it {@code isNew} and otherwise in an earlier one. */
+    /** Returns the {@link OverflowRanks} of {@code bytes}, from the last update if it {@code isNew} and otherwise from an earlier one. */
     private byte @Nullable [] collectOverflows(String source, long number, byte[] bytes, boolean isNew) {
         UpdateBatch batch = UpdateBatch.wrap(bytes);
         if (!batch.mayHaveIncrements()) {
             return null;
         }
         if (!isNew) {
-            return OverflowRecords.findOverflows(overflowRecords, source, number, batch);
+            return OverflowRecords.findRanks(overflowRecords, source, number);
         }
         UpdateBatch overflows = UserValues.takeOverflows(store);
         if (overflows.isEmpty()) {
             return null;
         }
-        overflowRecords = OverflowRecords.addRecord(overflowRecords, source, number, batch, overflows);
-        return overflows.getBytes();
+        byte[] ranks = OverflowRanks.encodeRanks(descriptor.interval(), batch, overflows);
+        overflowRecords = OverflowRecords.addRecord(overflowRecords, source, number, ranks);
+        return ranks;
     }
 
     private Result applyIngest(Operation.Ingest ingest) {
@@ -355,6 +357,10 @@ public final class RangeState {
             }
             String source = "stream " + advance.position().epoch() + " " + advance.stream();
             overflows = collectOverflows(source, advance.position().offset(), batch, isNew);
+            if (isNew && overflows != null) {
+                streams = streams.withSegments(
+                        List.of(OverflowMarker.ofAdvance(advance, interval).toSegment(interval)));
+            }
         }
         streams = streams.withChanges(ingest.changes(), interval);
         erasures = erasures.withoutPassedFences(streams, interval);

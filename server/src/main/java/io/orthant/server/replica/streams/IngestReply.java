@@ -6,7 +6,7 @@ import java.nio.ByteBuffer;
  * The payload of the reply to an {@code Operation.Ingest}.
  *
  * @param segments see {@link StreamTable#encodeSegments}
- * @param overflows empty, or an {@code UpdateBatch} with the increments that were not applied
+ * @param overflows empty, or the {@code OverflowRanks} of the increments that were not applied
  */
 @SuppressWarnings("ArrayRecordComponent")
 public record IngestReply(byte[] segments, byte[] overflows) {
