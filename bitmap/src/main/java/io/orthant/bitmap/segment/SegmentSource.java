@@ -37,7 +37,11 @@ public final class SegmentSource implements TagSource {
 
     /** See {@link SegmentFile#getExpandedByteCount}. */
     public static long countBytes(List<SegmentFile> files) {
-        return files.stream().mapToLong(SegmentFile::getExpandedByteCount).sum();
+        long byteCount = 0;
+        for (SegmentFile file : files) {
+            byteCount += file.getExpandedByteCount();
+        }
+        return byteCount;
     }
 
     /** Reads and verifies all files. Tags become resident while {@code heap} has room. The store retains the files. */
@@ -59,6 +63,11 @@ public final class SegmentSource implements TagSource {
             throw e;
         }
         return loader.finish();
+    }
+
+    /** Returns a store that retains the files, but has none of their content. It stands in for the result of {@link #loadStore}, and must not be read. */
+    public RangeStore createPlaceholder(NativeHeap heap, IdInterval interval) {
+        return new StoreBuilder(heap, interval, RowDictionary.create(heap, interval), this).finish();
     }
 
     @Override

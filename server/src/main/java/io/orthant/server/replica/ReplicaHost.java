@@ -85,6 +85,7 @@ public final class ReplicaHost implements ReplicaRegistry {
     private final Environment environment;
     private final TickScheduler tickScheduler = new TickScheduler(this);
     private final Transport transport;
+    private final StartProgress startProgress;
     private final MemoryBudget memory;
     private final SegmentFiles segmentFiles;
     private final Checkpointer checkpointer;
@@ -111,7 +112,6 @@ public final class ReplicaHost implements ReplicaRegistry {
     private @Nullable RaftChannel channel;
     private @Nullable ReplicaMetrics metrics;
     private boolean isStarted;
-    private boolean hasCaughtUp;
     private long tickCount;
     private long scanCredit;
     private boolean isStopping;
@@ -120,6 +120,7 @@ public final class ReplicaHost implements ReplicaRegistry {
     public ReplicaHost(Environment environment, Transport transport) {
         this.environment = environment;
         this.transport = transport;
+        startProgress = new StartProgress(this);
         memory = new MemoryBudget(environment.memory(), environment.nativeHeap().getTagDictionary());
         segmentFiles = new SegmentFiles(environment, this::discardReplicasUsing);
         checkpointer = new Checkpointer(this, environment, memory);
@@ -172,11 +173,10 @@ public final class ReplicaHost implements ReplicaRegistry {
 
     /**
      * @param activator the loaded replicas contact no peer until it runs its task, which it must do on the loop
-     * @param catchUpTimeout limits the time from then until {@link #hasCaughtUp}
+     * @param catchUpTimeout limits the time from then, or from the end of their loads, until {@link #hasCaughtUp}
      */
     public void start(Executor activator, Duration catchUpTimeout) {
-        startTasks.addFirst(() -> pollCatchUp(
-                new ArrayList<>(replicas.keySet()), environment.loop().getNanoTime() + catchUpTimeout.toNanos()));
+        startTasks.addFirst(() -> startProgress.awaitCatchUp(catchUpTimeout));
         transport.register(RaftFrame.class, (nodeId, frame) -> {
             if (channel != null) {
                 channel.handleFrame(nodeId, frame);
@@ -196,6 +196,7 @@ public final class ReplicaHost implements ReplicaRegistry {
                 environment,
                 clusterId,
                 segmentFiles,
+                !recovery.isInstalling(),
                 stored -> recovery.openStore(stored, barrier, activator, this::openStore));
     }
 
@@ -303,7 +304,12 @@ public final class ReplicaHost implements ReplicaRegistry {
 
     @Override
     public boolean isWarmingUp() {
-        return isWarmingUp;
+        return isWarmingUp || isLoading();
+    }
+
+    @Override
+    public boolean isLoading() {
+        return startProgress.isLoading();
     }
 
     @Override
@@ -474,6 +480,9 @@ public final class ReplicaHost implements ReplicaRegistry {
                 List<SegmentFile> files = replica.getPersistence().getFiles();
                 replica.getPersistence().writeImage(storedReplica.image.withFiles(files), files);
                 storedReplica.image.files().forEach(file -> previousNames.add(file.name()));
+                if (storedReplica.isDeferred) {
+                    replica.loadTags(startProgress.beginLoad());
+                }
             }
         }
         // Files of format 1 are deleted once the images of their conversions are durable.
@@ -530,23 +539,7 @@ public final class ReplicaHost implements ReplicaRegistry {
 
     @Override
     public boolean hasCaughtUp() {
-        return hasCaughtUp && !isWarmingUp;
-    }
-
-    private void pollCatchUp(List<Long> laggingRangeIds, long deadlineNanos) {
-        laggingRangeIds.removeIf(rangeId -> {
-            Replica replica = replicas.get(rangeId);
-            return replica == null
-                    || (replica.getLeaderNodeId() != null
-                            && !replica.getRaft().isRecovering()
-                            && replica.getView().appliedIndex()
-                                    >= replica.getRaft().getAttestedIndex());
-        });
-        if (laggingRangeIds.isEmpty() || environment.loop().getNanoTime() - deadlineNanos >= 0) {
-            hasCaughtUp = true;
-        } else {
-            environment.loop().schedule(ReplicaTicks.TICK_NANOS, () -> pollCatchUp(laggingRangeIds, deadlineNanos));
-        }
+        return startProgress.hasCaughtUp() && !isWarmingUp;
     }
 
     /** See {@link SilentVoterHandler#demoteAbsentVoters}. The node must stop afterwards. */

@@ -37,6 +37,11 @@ public interface Workers {
     /** Runs {@code task} on a worker, and stops the node if it throws. Any thread may call it. */
     void execute(Priority priority, Runnable task);
 
+    /** Runs the load of a replica as {@code BACKGROUND} work. The simulator delays it, since its ranges are nearly empty. */
+    default void executeLoad(Runnable task) {
+        execute(Priority.BACKGROUND, task);
+    }
+
     Scheduler getScheduler();
 
     /** Returns the number of cores. */

@@ -245,6 +245,7 @@ public abstract class ReplicaHostFixture {
                         LocalReplica replica = hosts.get(nodeId).findReplica(rangeId);
                         return replica != null
                                 && replica.attest() != null
+                                && !hosts.get(nodeId).isLoading()
                                 && Evaluator.getForCurrentThread()
                                                 .count(PLAN, ReplicaData.getData(replica), IdInterval.ALL)
                                         == expectedCount;

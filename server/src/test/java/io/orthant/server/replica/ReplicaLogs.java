@@ -76,4 +76,8 @@ public final class ReplicaLogs {
         RaftNode raft = ((Replica) replica).getRaft();
         return !getLatestConfiguration(replica).findMember(raft.getReplicaId()).hasSettledStore(raft.getIdentity());
     }
+
+    public static boolean isLoading(LocalReplica replica) {
+        return ((Replica) replica).getApplier().isLoading();
+    }
 }

@@ -22,6 +22,7 @@ public final class SimulatedMachine implements AnchorStore {
     private double slowdown = 1;
     private long wallClockOffsetMillis = 1_800_000_000_000L;
     private long maxWorkerDelayNanos = 500_000;
+    private long loadNanos;
 
     SimulatedMachine(Simulation simulation, String nodeId, String name) {
         this.simulation = simulation;
@@ -130,6 +131,11 @@ public final class SimulatedMachine implements AnchorStore {
         this.maxWorkerDelayNanos = maxWorkerDelayNanos;
     }
 
+    /** Sets the mean time that a replica takes to load its tags after a start. Each takes from half to one and a half times that. */
+    public void setLoadNanos(long loadNanos) {
+        this.loadNanos = loadNanos;
+    }
+
     /** Multiplies the CPU times of the {@link CostModel}. */
     public void setSlowdown(double slowdown) {
         this.slowdown = slowdown;
@@ -143,6 +149,10 @@ public final class SimulatedMachine implements AnchorStore {
     @Override
     public String toString() {
         return name;
+    }
+
+    long getLoadNanos() {
+        return loadNanos;
     }
 
     long getMaxWorkerDelayNanos() {

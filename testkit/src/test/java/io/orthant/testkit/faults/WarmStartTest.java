@@ -34,7 +34,7 @@ class WarmStartTest {
             assertThat(cluster.getClient().count("ANY(t*)")).isEqualTo(3);
             assertThat(Files.readString(logFile))
                     .containsSubsequence("listens for clients", " operations")
-                    .containsSubsequence("Loaded 2 replicas", "Running the placement controller", " operations")
+                    .containsSubsequence("Opened 2 replicas", "Running the placement controller", " operations")
                     .doesNotContain("warm-up-0", "warm-up failed");
             assertThat(cluster.getDataDirectory("n1").resolve(".warm-up")).doesNotExist();
         }

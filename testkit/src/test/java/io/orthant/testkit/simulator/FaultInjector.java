@@ -91,6 +91,8 @@ final class FaultInjector {
         }
         meanIntervalNanos = 500_000_000L << random.nextInt(3);
         acknowledgementsPerFault = 8 << random.nextInt(4);
+        long loadNanos = random.nextBoolean() ? 0 : random.nextLong(1_000_000_000);
+        cluster.getNodes().forEach(node -> node.getMachine().setLoadNanos(loadNanos));
         network.setInterceptor(this::interceptMessage);
         scheduleFault();
     }

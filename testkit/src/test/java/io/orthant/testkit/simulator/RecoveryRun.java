@@ -195,6 +195,7 @@ final class RecoveryRun {
                 LocalReplica replica = node.findCore().getReplicas().findReplicaContaining(firstId);
                 // A removed replica may be deleted before the freeze.
                 if (replica != null
+                        && !ReplicaLogs.isLoading(replica)
                         && ReplicaLogs.hasStoredAppliedEntries(replica)
                         && descriptors.values().stream()
                                 .filter(range -> range.interval().contains(firstId))

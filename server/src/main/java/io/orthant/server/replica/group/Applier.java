@@ -2,6 +2,8 @@ package io.orthant.server.replica.group;
 
 import io.orthant.bitmap.ids.UpdateBatch;
 import io.orthant.bitmap.rows.RowDemand;
+import io.orthant.bitmap.segment.CorruptSegmentException;
+import io.orthant.bitmap.segment.SegmentSource;
 import io.orthant.bitmap.storage.RangeStore;
 import io.orthant.bitmap.storage.RangeVersion;
 import io.orthant.bitmap.storage.UnreadableTagException;
@@ -14,6 +16,7 @@ import io.orthant.server.replica.range.AppliedPosition;
 import io.orthant.server.replica.range.Command;
 import io.orthant.server.replica.range.Operation;
 import io.orthant.server.replica.range.ProducerTable;
+import io.orthant.server.replica.range.RangeImage;
 import io.orthant.server.replica.range.ReadView;
 import io.orthant.server.replica.range.ViewLease;
 import io.orthant.server.replica.state.RangeState;
@@ -23,9 +26,12 @@ import io.orthant.server.replica.tags.TagStep;
 import io.orthant.server.runtime.Environment;
 import io.orthant.server.runtime.EventLoop;
 import io.orthant.server.runtime.Workers.Priority;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -47,6 +53,8 @@ import org.jspecify.annotations.Nullable;
  *       which cost less per pair.
  *   <li>{@code BULK_WORKER}. A {@code WRITE} worker applies long entries, such as an import or a save, or runs a task of {@link
  *       #runOnWorker}. The published version stays retained, so the worker copies what it edits, and counts go on with that version.
+ *   <li>{@code LOADER}. After a start, a {@code BACKGROUND} worker reads the tags from the files. Until it ends, the state has a placeholder for
+ *       them, no entry applies, and leases wait.
  * </ul>
  *
  * <p>A worker ends with a task on the event loop, which takes the state back, reports the results in log order, and then runs the
@@ -90,7 +98,8 @@ public final class Applier {
     private enum Owner {
         LOOP,
         UPDATE_RUN,
-        BULK_WORKER
+        BULK_WORKER,
+        LOADER
     }
 
     private final Environment environment;
@@ -187,6 +196,40 @@ public final class Applier {
         publishView();
     }
 
+    public boolean isLoading() {
+        return owner == Owner.LOADER;
+    }
+
+    /** Must be the first call. Replaces the state's placeholder with the tags of its files, and then runs {@code callback} on the loop. */
+    void loadTags(Runnable callback) {
+        owner = Owner.LOADER;
+        lock.beginLoad();
+        RangeImage image = state.createImage();
+        SegmentSource source =
+                (SegmentSource) Objects.requireNonNull(state.getStore().getSource());
+        environment.workers().executeLoad(() -> {
+            Runnable completion = readState(image, source);
+            environment.loop().execute(() -> {
+                finishWorker(completion);
+                callback.run();
+            });
+        });
+    }
+
+    /** Runs on a worker, and returns what the loop must do afterwards. */
+    private Runnable readState(RangeImage image, SegmentSource source) {
+        try {
+            RangeState loaded =
+                    new RangeState(image, source.loadStore(environment.nativeHeap(), image.getStoreInterval()));
+            return () -> replaceState(loaded);
+        } catch (CorruptSegmentException e) {
+            return () -> listener.onDamaged(e.toString());
+        } catch (IOException e) {
+            throw new UncheckedIOException(
+                    "cannot load range " + image.descriptor().interval() + ": " + e.getMessage(), e);
+        }
+    }
+
     /** Starts the next run, unless one is in progress. {@link ApplyQueue#startWorkers} must follow. */
     void applyThrough(RaftLog log, long commitIndex) {
         long appliedIndex = view.appliedIndex();
@@ -222,7 +265,13 @@ public final class Applier {
             isClosed = true;
             lock.close();
             updateCharge(0);
-            runExclusively(closed -> closeStore(closed.getStore()));
+            Runnable task = () -> runExclusively(closed -> closeStore(closed.getStore()));
+            // The completion of a worker that has met damage precedes the waiting tasks, which still need the store.
+            if (exclusiveTasks.isEmpty()) {
+                task.run();
+            } else {
+                exclusiveTasks.add(task);
+            }
         }
     }
 

@@ -15,13 +15,14 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>While the lock is {@code OPEN}, a reader gets a lease at once. A run that finds leases makes it {@code DRAINING}: new readers wait,
  * and the end of the last lease starts the run. During the run it is {@code EDITING}. The run's publication opens it again, and
- * first gives all waiting readers their leases, so they precede the next run.
+ * first gives all waiting readers their leases, so they precede the next run. A lock that is {@code LOADING} has a view without the tags, which no reader gets.
  *
  * <p>The lock only avoids copies. Reference counts keep a leased version intact whatever the state is, so a run may stop waiting at any
  * time, and then copies what it edits. See journal/apply-lock.md.
  */
 final class ApplyLock {
     private enum State {
+        LOADING,
         OPEN,
         DRAINING,
         EDITING,
@@ -54,6 +55,11 @@ final class ApplyLock {
         recordPosition();
     }
 
+    /** Must precede the first lease. The next publication ends it. */
+    synchronized void beginLoad() {
+        state = State.LOADING;
+    }
+
     /** Returns a lease of the newest version, or null after {@link #close}. It completes later only on the thread of a publication. */
     synchronized CompletableFuture<@Nullable ViewLease> leaseView(long leaderTerm) {
         CompletableFuture<@Nullable ViewLease> lease = new CompletableFuture<>();
@@ -67,9 +73,9 @@ final class ApplyLock {
         return lease;
     }
 
-    /** Returns a lease for which no run waits, or null if the newest version is being edited or after {@link #close}. */
+    /** Returns a lease for which no run waits, or null if the newest version is being edited or loaded, or after {@link #close}. */
     synchronized @Nullable ViewLease tryLeaseView() {
-        return state != State.CLOSED && view.data().tryRetain() ? ViewLease.of(view) : null;
+        return state != State.CLOSED && state != State.LOADING && view.data().tryRetain() ? ViewLease.of(view) : null;
     }
 
     /** Returns whether the run may start now. If not, {@code starter} runs once, when the last lease or the wait ends. */

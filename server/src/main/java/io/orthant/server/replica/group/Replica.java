@@ -63,7 +63,7 @@ public final class Replica implements LocalReplica {
 
         TickScheduler getTickScheduler();
 
-        /** Returns whether this process is still compiling its code, so that another replica evaluates faster. */
+        /** Returns whether this process is still compiling its code or loading tags, so that another replica evaluates faster. */
         boolean isWarmingUp();
 
         ApplyQueue getApplyQueue();
@@ -158,6 +158,12 @@ public final class Replica implements LocalReplica {
                 replicaId, host.getStore().getIdentity().incarnationId(), log, hardState, environment.random(), outbox);
         persistence = new ReplicaPersistence(host.getStore(), rangeId, raft, state, this::scheduleFlush);
         host.getTickScheduler().addReplica(this);
+    }
+
+    /** Until {@code callback} runs, this replica votes, appends and attests, but neither applies nor leads. See {@link Applier#loadTags}. */
+    public void loadTags(Runnable callback) {
+        raft.setCanCampaign(false);
+        applier.loadTags(callback);
     }
 
     @Override
@@ -478,6 +484,7 @@ public final class Replica implements LocalReplica {
     private boolean hasNoPendingWork() {
         return getAppliedIndex() == raft.getCommitIndex()
                 && stalledTicks == 0
+                && !applier.isLoading()
                 && rangeId != RangeDescriptor.SYSTEM_RANGE_ID
                 && !isClockAdvanceDue()
                 && (leadership == null || !leadership.memberChange().isActive());
@@ -494,7 +501,7 @@ public final class Replica implements LocalReplica {
                 && tickCommitIndex < raft.getLog().getLastIndex();
         stalledTicks = isStalled ? Math.min(stalledTicks + 1, ReplicaTicks.TICKS_PER_SECOND) : 0;
         tickCommitIndex = raft.getCommitIndex();
-        raft.setCanCampaign(!avoidsLeadership);
+        raft.setCanCampaign(!avoidsLeadership && !applier.isLoading());
         if (persistence.isDurable()) {
             raft.tick();
         }

@@ -25,6 +25,9 @@ public interface ReplicaRegistry extends LocalReplicas, Replica.Host {
     /** Returns whether an fsync of the log has been in progress for far longer than on a busy disk. */
     boolean isDiskStalled();
 
+    /** Returns whether some replica has yet to load its tags, and so may turn out to be damaged. */
+    boolean isLoading();
+
     /** See {@code ReplicaRecovery#setFrozen}. */
     boolean isFrozen();
 

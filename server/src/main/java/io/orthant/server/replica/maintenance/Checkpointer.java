@@ -253,8 +253,8 @@ public final class Checkpointer {
         running.add(replica);
         isCompacting |= isCompaction;
         replica.getApplier().runExclusively(state -> {
-            // The worker that had the state may have applied a split.
-            if (replica.getPersistence().hasVolatileRightHalf()) {
+            // The worker that had the state may have applied a split, or met damage.
+            if (replica.isClosed() || replica.getPersistence().hasVolatileRightHalf()) {
                 running.remove(replica);
                 isCompacting &= !isCompaction;
             } else {

@@ -50,6 +50,10 @@ public final class ReplicaRecovery {
         installation = new Installation(ranges, finisher);
     }
 
+    public boolean isInstalling() {
+        return installation != null;
+    }
+
     /** Frozen replicas neither lead nor campaign, and none is replaced or deleted. The caller must also drop their messages. */
     public void setFrozen(boolean isFrozen) {
         this.isFrozen = isFrozen;
@@ -69,7 +73,7 @@ public final class ReplicaRecovery {
         } else if (waiting != null) {
             return createReport(waiting.stored);
         }
-        if (!host.isStarted() || (isFrozen && !tryQuiesceReplicas())) {
+        if (!host.isStarted() || host.isLoading() || (isFrozen && !tryQuiesceReplicas())) {
             return null;
         }
         OperationEvidence.Builder operations = new OperationEvidence.Builder();

@@ -28,8 +28,12 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Loads the segment files of a starting node's replicas in parallel. Files of format 1 are converted to a new file first.
- * They stay until the log refers to that one, so a crash only repeats the conversion. A refusal deletes the new files.
+ * Opens the segment files of a starting node's replicas in parallel. It normally <em>defers</em> reading their tags, since votes and appends need
+ * none. It reads them at once where the start depends on whether they are intact: for the only voter of a range, and with a damaged log, an
+ * earlier format or a recovery.
+ *
+ * <p>Files of format 1 are converted to a new file first. They stay until the log refers to that one, so a crash only repeats the conversion. A
+ * refusal deletes the new files.
  */
 public final class ReplicaLoader {
     private static final Logger LOGGER = LoggerFactory.getLogger(ReplicaLoader.class);
@@ -55,7 +59,9 @@ public final class ReplicaLoader {
     }
 
     /** Sets either the state or the damage of each replica, then runs {@code callback} on the loop. */
-    void loadReplicas(StoredNode node, Runnable callback) {
+    void loadReplicas(StoredNode node, boolean mayDefer, Runnable callback) {
+        boolean isLogCurrent = node.log().version() > Format3.VERSION
+                && !node.log().condition().isDamaged();
         runningCount = node.replicas().size();
         if (runningCount == 0) {
             callback.run();
@@ -65,6 +71,10 @@ public final class ReplicaLoader {
                 // Such a replica is logged again even if its files cannot be opened.
                 segmentFiles.addChecksums(replica.checksums);
             }
+            replica.isDeferred = mayDefer
+                    && isLogCurrent
+                    && !replica.isOnlyVoter()
+                    && !replica.image.files().isEmpty();
             String convertedName =
                     segmentFiles.createName(replica.image.descriptor().getRangeId());
             environment.workers().execute(Priority.BACKGROUND, () -> {
@@ -80,7 +90,7 @@ public final class ReplicaLoader {
                         openFiles.values().forEach(SegmentFile::release);
                         finishLoading(() -> {
                             LOGGER.info(
-                                    "Loaded {} replicas in {} ms",
+                                    "Opened {} replicas in {} ms",
                                     node.replicas().size(),
                                     environment.loop().getWallClockMillis() - startMillis);
                             callback.run();
@@ -148,7 +158,13 @@ public final class ReplicaLoader {
                 files.add(opened);
             }
         }
-        replica.state = new RangeState(image, segmentFiles.loadStore(image, files));
+        replica.state = new RangeState(
+                image,
+                replica.isDeferred
+                        ? segmentFiles
+                                .createSource(files)
+                                .createPlaceholder(environment.nativeHeap(), image.getStoreInterval())
+                        : segmentFiles.loadStore(image, files));
     }
 
     /** Another file, such as an older one of the same range, passes all checks of its own. */

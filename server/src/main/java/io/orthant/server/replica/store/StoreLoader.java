@@ -62,15 +62,25 @@ public final class StoreLoader {
         nodeId = environment.nodeId();
     }
 
-    /** Runs {@code callback} on the loop. A failure other than damage stops the node. */
+    /**
+     * Runs {@code callback} on the loop. A failure other than damage stops the node.
+     *
+     * @param mayDefer whether the caller accepts replicas that are {@link StoredReplica#isDeferred}
+     */
     public static void loadStore(
-            Environment environment, long clusterId, SegmentFiles segmentFiles, Consumer<StoredNode> callback) {
+            Environment environment,
+            long clusterId,
+            SegmentFiles segmentFiles,
+            boolean mayDefer,
+            Consumer<StoredNode> callback) {
         runStep(
                 environment,
                 () -> readLogOrQuarantineIt(environment, clusterId),
                 node -> new ReplicaLoader(environment, segmentFiles)
                         .loadReplicas(
-                                node, () -> runStep(environment, () -> handleDamage(environment, node), callback)));
+                                node,
+                                mayDefer,
+                                () -> runStep(environment, () -> handleDamage(environment, node), callback)));
     }
 
     private static void runStep(Environment environment, Step step, Consumer<StoredNode> callback) {

@@ -20,6 +20,9 @@ public final class StoredReplica {
     /** Null if a file is missing or damaged. */
     public @Nullable RangeState state;
 
+    /** Whether {@link #state} has only a placeholder for its tags, which the opened replica loads. */
+    public boolean isDeferred;
+
     public @Nullable String damage;
 
     public StoredReplica(ReplicaImage stored) {
