@@ -15,6 +15,9 @@ public interface EventLoop extends Executor {
     /** Returns wall-clock time, which may jump, so no safety property depends on it. Any thread may call it. */
     long getWallClockMillis();
 
+    /** Returns the CPU time that the loop has used. Only the loop may call it. */
+    long getCpuNanos();
+
     /** Runs {@code task} after the tasks that are already queued. Any thread may call it. */
     @Override
     void execute(Runnable task);

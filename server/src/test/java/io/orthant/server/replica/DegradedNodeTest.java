@@ -9,6 +9,8 @@ import io.orthant.server.replica.range.Outcome;
 import io.orthant.server.replica.range.RangeDescriptor;
 import io.orthant.server.replica.range.ReadView;
 import io.orthant.server.replica.store.SegmentFiles;
+import io.orthant.server.runtime.Environment;
+import io.orthant.server.simulated.CostModel;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -30,6 +32,20 @@ class DegradedNodeTest extends AdmissionFixture {
         throttleNodes(runMillis, periodMillis, 2400 / periodMillis, "n1");
 
         assertThat(getLeaderNodeId()).isEqualTo("n2");
+    }
+
+    @Test
+    void busyLeaderStays() {
+        addUsers(0, 1);
+        simulation.setCostModel(new CostModel(0, 0, 0, 0, 10_000_000, 1, 0, 0));
+        Environment environment = processes.get("n1").getEnvironment();
+
+        for (int index = 0; index < 25; index++) {
+            environment.loop().execute(() -> environment.workers().simulatePass(12));
+            simulation.runFor(Duration.ofMillis(125));
+        }
+
+        assertThat(getLeaderNodeId()).isEqualTo("n1");
     }
 
     @Test

@@ -65,6 +65,7 @@ final class SimulatedCpu {
     private @Nullable RunQueue runningQueue;
     private long taskNanos;
     private long busyNanos;
+    private long loopNanos;
 
     SimulatedCpu(Simulation simulation, SimulatedProcess process, SimulatedMachine machine) {
         this.simulation = simulation;
@@ -93,6 +94,10 @@ final class SimulatedCpu {
         return workerQueue.equals(runningQueue);
     }
 
+    long getLoopNanos() {
+        return loopNanos;
+    }
+
     long getBusyNanos() {
         return busyNanos + taskNanos;
     }
@@ -104,6 +109,7 @@ final class SimulatedCpu {
         workerQueue.occupyThread(taskNanos);
         if (!isOnWorker()) {
             loopQueue.occupyThread(taskNanos);
+            loopNanos += taskNanos;
         }
         busyNanos += taskNanos;
         taskNanos = 0;

@@ -171,6 +171,11 @@ public final class SimulatedProcess {
         }
 
         @Override
+        public long getCpuNanos() {
+            return cpu.getLoopNanos();
+        }
+
+        @Override
         public long getWallClockMillis() {
             return machine.getWallClockMillis();
         }

@@ -16,7 +16,8 @@ import org.slf4j.LoggerFactory;
  * Hands this node's leaderships to healthy followers while it is warming up or slow, since every update waits for its leader but
  * only for the faster follower (journal/degraded-machines.md).
  *
- * <p>A node is <em>slow</em> while its event loop runs its ticks late, as under a CPU quota or on a host that withholds its cores.
+ * <p>A node is <em>slow</em> while its event loop runs its ticks late without using the CPU meanwhile, as under a CPU quota or on a host that withholds its cores.
+ * A loop that is late because it is busy keeps its leaderships, since their load would make the next leader as late.
  * It is <em>degraded</em> from then on until some time has passed without that, and during its warm-up. Its frames and reports say
  * so, and no degraded node is handed a leadership. So leaderships stay where they are if all nodes are overloaded.
  */
@@ -39,6 +40,7 @@ public final class DegradedNodeHandler {
     private final ReplicaRegistry host;
     private final EventLoop loop;
     private @Nullable Long lastTickNanos;
+    private long lastCpuNanos;
     private double delayShare;
     private long degradedEndNanos;
     private long nextHandoverNanos;
@@ -57,9 +59,11 @@ public final class DegradedNodeHandler {
 
     private void handleTick() {
         long nowNanos = loop.getNanoTime();
+        long cpuNanos = loop.getCpuNanos();
         if (lastTickNanos != null) {
-            recordTick(Math.max(ReplicaTicks.TICK_NANOS, nowNanos - lastTickNanos));
+            recordTick(Math.max(ReplicaTicks.TICK_NANOS, nowNanos - lastTickNanos), cpuNanos - lastCpuNanos);
         }
+        lastCpuNanos = cpuNanos;
         lastTickNanos = nowNanos;
         // Cold code is slow too, and the end of the warm-up must end its effect.
         boolean isSlow = delayShare > SLOW_DELAY_SHARE && !host.isWarmingUp();
@@ -76,9 +80,10 @@ public final class DegradedNodeHandler {
         }
     }
 
-    private void recordTick(long periodNanos) {
+    private void recordTick(long periodNanos, long cpuNanos) {
         double weight = 1 - StrictMath.exp(-Math.min(periodNanos, MAX_SAMPLE_NANOS) / WINDOW_NANOS);
-        delayShare += weight * (1 - (double) ReplicaTicks.TICK_NANOS / periodNanos - delayShare);
+        long explainedNanos = Math.clamp(cpuNanos, ReplicaTicks.TICK_NANOS, periodNanos);
+        delayShare += weight * (1 - (double) explainedNanos / periodNanos - delayShare);
     }
 
     /** The order of the node IDs gives all ranges of a group one leader. Only the first in-sync voter starts a transfer. */
