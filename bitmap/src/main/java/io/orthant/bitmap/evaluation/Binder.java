@@ -104,11 +104,7 @@ final class Binder implements Operation {
 
     /** Returns an operation that builds the sets which the bound plans have made worth storing. Their nodes must be released. */
     Operation startStoring() {
-        if (storedSets == null) {
-            return FINISHED;
-        }
-        storedSets.finishScans(workspace.cost - startCost);
-        return new SetBuilder(this, storedSets);
+        return storedSets == null ? FINISHED : storedSets.finishScans(this, workspace.cost - startCost);
     }
 
     @Override

@@ -1,18 +1,11 @@
 package io.orthant.bitmap.evaluation;
 
-import io.orthant.bitmap.expression.Expression;
+import io.orthant.bitmap.evaluation.ResolvedPlan.Part;
 import io.orthant.bitmap.kernel.Memory;
 import io.orthant.bitmap.memory.MemoryAccount;
-import io.orthant.bitmap.names.TagDictionary;
-import io.orthant.bitmap.names.TagSelection;
-import io.orthant.bitmap.storage.EditCursor;
-import io.orthant.bitmap.storage.EditKind;
 import io.orthant.bitmap.storage.EditPosition;
 import io.orthant.bitmap.storage.RangeVersion;
-import io.orthant.bitmap.storage.TagKey;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Comparator;
 import java.util.List;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
@@ -20,73 +13,59 @@ import org.jspecify.annotations.Nullable;
 /**
  * Computes by how much a count has changed since an earlier position of the edit stream, from the current version alone.
  *
- * <p>Only an edited row can change the count. Such a row is usually edited in one factor of the plan's intersection, and the others give
- * it the same answer as before. So those factors go first, and eliminate most rows. For each remaining row, a group's earlier count of
- * operands is its current one minus the row's edits, which decides the edited factors in both states. If a window is stored, its {@link ChangeLog} replaces the edits of its tags.
+ * <p>Only an edited row can change the count. Each factor of the plan's intersection tells for the <em>remaining</em> rows whether they are
+ * members now, and whether they were: a group's earlier count of operands is its current one minus the row's edits. A row no longer remains
+ * once it fails in both states, or once the factors in which it was edited have left it unchanged. The factors go by their cost per eliminated
+ * row, so a wide one is probed for few rows or none. A method returns null or false once a scan would be cheaper.
  */
 final class ChangeCounter {
-    /** A term with the IDs of its own tags and their edits. */
-    private static final class EditedTerm {
-        final Term term;
-        final List<EditedTerm> children = new ArrayList<>(0);
-        int[] tagIds = {};
-
-        /** Twice the index of each edited row, plus 1 for a remove. */
-        int[] edits = {};
-
-        /** Of a group that consists of one pattern or tag range which could be stored. */
-        @Nullable
-        TagBlocks blocks;
-
-        /** Whether {@link #edits} are the changes of the term itself. */
-        boolean hasOwnChanges;
-
-        // These include the children.
-        int tagCount;
-        boolean isEdited;
-
-        EditedTerm(Term term) {
-            this.term = term;
-        }
-    }
-
-    private record Factor(EditedTerm term, boolean isExcluded, long bit) {}
-
     // The bits of a row's state.
     private static final int IS_MEMBER = 1;
     private static final int WAS_MEMBER = 2;
-
-    private static final int MAX_TAGS = 4_096;
-
-    /** Per tile. Beyond this many edits, and one more per tag of the plan, a scan is cheaper. */
-    private static final int MAX_EDITS_PER_TILE = 48;
+    private static final int BOTH_STATES = IS_MEMBER | WAS_MEMBER;
 
     /** Keeps the work within a slice. */
     private static final int MAX_EDITS = 16_384;
 
+    /** Each refusal by the estimate lowers it by this factor, so that an outdated one ends. */
+    private static final float ESTIMATE_DECAY = 0.9f;
+
+    /** The cost of fewer edits is mostly that of opening tags. */
+    private static final int MIN_ESTIMATED_EDITS = 4_096;
+
     // Per tile, about the cost of a scan that shares its pass and reads stored sets.
-    private static final long SCAN_COST = 3_000;
-    private static final long SCAN_COST_PER_TAG = 50;
+    private static final long SCAN_COST = 4_000;
+    private static final long SCAN_COST_PER_TAG = 150;
 
-    /** What an edit costs more than a logged change, and the edits of a window from which that is worth a log. */
-    private static final long EDIT_COST = 30;
-
-    private static final int MIN_LOGGED_EDITS = 64;
-
-    private final RangeVersion version;
-    private final EditPosition since;
     private final Binder binder;
+    private final RangeVersion version;
     private final Workspace workspace;
-    private final EditedRows rows = new EditedRows();
-    private final List<Factor> factors = new ArrayList<>();
-    private int tagCount;
-    private int editCount;
+    private final Term.Intersection root;
+    private final ResolvedPlan plan;
+    private final PlanEdits edits;
+    private final EditedRows rows;
+    private final long maxCost;
 
-    private ChangeCounter(Binder binder, EditPosition since) {
+    // The remaining rows, as a list and by their indexes in the edited rows; and their states.
+    private final long rowList;
+    private final long marks;
+    private final int[] indexes;
+    private final byte[] states;
+    private int rowCount;
+
+    private ChangeCounter(Binder binder, Term.Intersection root, ResolvedPlan plan, PlanEdits edits, long maxCost) {
         this.binder = binder;
-        workspace = binder.pass.workspace;
+        this.root = root;
+        this.plan = plan;
+        this.edits = edits;
+        this.maxCost = maxCost;
         version = binder.pass.version;
-        this.since = since;
+        workspace = binder.pass.workspace;
+        rows = new EditedRows(edits.getEditCount());
+        rowList = workspace.allocateRows(edits.getEditCount());
+        marks = workspace.allocateMarks(edits.getEditCount());
+        indexes = new int[edits.getEditCount()];
+        states = new byte[edits.getEditCount()];
     }
 
     static OptionalLong computeChange(
@@ -100,361 +79,246 @@ final class ChangeCounter {
         }
         Workspace workspace = Workspace.acquire(account);
         try {
-            Pass pass = new Pass(workspace, version, 0, version.getTileCount(), 1);
-            ChangeCounter counter = new ChangeCounter(new Binder(pass, storedSets, false), since);
-            return counter.readFactors(plan.root) ? counter.new Prober().computeChange() : OptionalLong.empty();
+            Binder binder = new Binder(new Pass(workspace, version, 0, version.getTileCount(), 1), storedSets, false);
+            ResolvedPlan resolved = plan.resolveTags(version.getTagDictionary(), binder.storedSets);
+            long scanCost = version.getTileCount() * (SCAN_COST + resolved.tagCount * SCAN_COST_PER_TAG)
+                    + resolved.tagCount * TagProber.OPEN_COST;
+            long rangeEditCount = version.getEditPosition().editCount() - since.editCount();
+            if (resolved.factors.isEmpty()
+                    || since.rowEpoch() != version.getEditPosition().rowEpoch()) {
+                return OptionalLong.empty();
+            }
+            if (rangeEditCount * resolved.costPerEdit > scanCost) {
+                resolved.costPerEdit *= ESTIMATE_DECAY;
+                return OptionalLong.empty();
+            }
+            return computeChange(binder, plan.root, resolved, since, scanCost, rangeEditCount);
         } finally {
             workspace.release();
         }
     }
 
-    /** Like all methods that read edits, returns false if the change cannot or should not be computed from them. */
-    private boolean readFactors(Term.Intersection root) {
-        if (root.getFactorCount() >= Long.SIZE) {
-            return false;
+    private static OptionalLong computeChange(
+            Binder binder,
+            Term.Intersection root,
+            ResolvedPlan plan,
+            EditPosition since,
+            long scanCost,
+            long rangeEditCount) {
+        Workspace workspace = binder.pass.workspace;
+        // Without hidden rows, every tag is a subset of the known users, which are the last factor.
+        List<Part> factors =
+                plan.factors.subList(0, plan.factors.size() - (binder.pass.version.hasHiddenRows() ? 0 : 1));
+        int maxEditCount = (int) Math.min(MAX_EDITS, scanCost / PlanEdits.EDIT_COST);
+        PlanEdits edits = new PlanEdits(binder.pass, binder.storedSets, plan, since, maxEditCount, scanCost);
+        boolean isRead = edits.readEdits(factors);
+        // The work on logs so far serves all counts.
+        long startCost = workspace.cost;
+        OptionalLong change = !isRead
+                ? OptionalLong.empty()
+                : edits.getEditCount() == 0
+                        ? OptionalLong.of(0)
+                        : new ChangeCounter(binder, root, plan, edits, startCost + Math.min(Costs.SLICE, scanCost))
+                                .applyFactors(factors);
+        if (rangeEditCount >= MIN_ESTIMATED_EDITS) {
+            long cost = change.isEmpty()
+                    ? 2 * scanCost
+                    : workspace.cost - startCost + edits.getEditCount() * PlanEdits.EDIT_COST / 2;
+            plan.costPerEdit = (plan.costPerEdit + (float) cost / rangeEditCount) / 2;
         }
-        for (int index = 0; index < root.getFactorCount(); index++) {
-            factors.add(new Factor(new EditedTerm(root.getFactor(index)), root.isExcluded(index), 1L << index));
-        }
-        for (Factor factor : factors) {
-            if (!resolveTags(factor.term)) {
-                return false;
-            }
-        }
-        // Without cardinalities, the factors with few tags are the best guess for cheap and selective ones.
-        factors.sort(Comparator.comparingInt(factor -> (factor.term.tagCount + 1) * (factor.isExcluded ? 8 : 1)));
-        if (version.hasHiddenRows()) {
-            factors.add(new Factor(new EditedTerm(Term.KNOWN_USERS), false, Long.MIN_VALUE));
-            resolveTags(factors.getLast().term);
-        }
-        for (Factor factor : factors) {
-            if (!readEdits(factor.term, factor.bit)) {
-                return false;
-            }
-        }
-        return true;
+        return change;
     }
 
-    private boolean resolveTags(EditedTerm edited) {
-        TagDictionary dictionary = version.getTagDictionary();
-        switch (edited.term) {
-            case Term.Intersection intersection -> {
-                for (int index = 0; index < intersection.getFactorCount(); index++) {
-                    edited.children.add(new EditedTerm(intersection.getFactor(index)));
-                }
-            }
-            case Term.Group group -> {
-                edited.tagIds = new int[group.tags().size()];
-                Arrays.setAll(edited.tagIds, index -> group.tags().get(index).findId(dictionary));
-                for (Expression.TagMatcher matcher : group.matchers()) {
-                    TagSelection selection = dictionary.selectTags(matcher);
-                    if (!appendTags(edited, selection)) {
-                        return false;
-                    }
-                    if (binder.storedSets != null && isWindow(group) && TagBlocks.isStorable(selection.getTagCount())) {
-                        edited.blocks = binder.storedSets.provideBlocks(matcher, selection);
-                    }
-                }
-                group.subterms().forEach(subterm -> edited.children.add(new EditedTerm(subterm)));
-                if (edited.tagIds.length > 1
-                        && group.tags().size() + group.matchers().size() > 1
-                        && !removeRepeats(edited, group)) {
-                    return false;
-                }
-            }
-            case Term.Leaf leaf -> {
-                for (Expression.TagTerm tagTerm : leaf.condition().listTagTerms()) {
-                    TagSelection selection = switch (tagTerm) {
-                        case Expression.Tag tag ->
-                            TagSelection.ofIds(TagKey.of(tag.name()).findId(dictionary));
-                        case Expression.TagMatcher matcher -> dictionary.selectTags(matcher);
-                    };
-                    if (!appendTags(edited, selection)) {
-                        return false;
-                    }
-                }
-            }
+    private OptionalLong applyFactors(List<Part> factors) {
+        // Each is a rank above the index of its factor.
+        long[] order = new long[factors.size()];
+        for (int index = 0; index < order.length; index++) {
+            Part factor = factors.get(index);
+            float uneditedShare = 1 - (float) edits.indexRows(factor, rows, 1L << index) / edits.getEditCount();
+            float rank = estimateProbeCount(factor) / ((1 - plan.getSelectivity(index)) * uneditedShare + 0.02f);
+            order[index] = (long) Float.floatToIntBits(rank) << Integer.SIZE | index;
         }
-        edited.tagCount = edited.tagIds.length;
-        tagCount += edited.tagCount + 1;
-        for (EditedTerm child : edited.children) {
-            if (!resolveTags(child)) {
-                return false;
-            }
-            edited.tagCount += child.tagCount;
-        }
-        return tagCount <= MAX_TAGS;
-    }
-
-    private static boolean isWindow(Term.Group group) {
-        return group.threshold() != Term.Group.PARITY
-                && group.matchers().size() == 1
-                && group.tags().isEmpty()
-                && group.subterms().isEmpty();
-    }
-
-    private static boolean appendTags(EditedTerm edited, TagSelection selection) {
-        int count = edited.tagIds.length;
-        if (count + selection.getTagCount() > MAX_TAGS) {
-            return false;
-        }
-        edited.tagIds = Arrays.copyOf(edited.tagIds, count + selection.getTagCount());
-        System.arraycopy(selection.toIds(), 0, edited.tagIds, count, selection.getTagCount());
-        return true;
-    }
-
-    /** The stream lists the edits of a repeated tag once, so a group in which it counts twice needs a scan. */
-    private static boolean removeRepeats(EditedTerm edited, Term.Group group) {
-        if (group.isUnion() && group.matchers().isEmpty()) {
-            return true;
-        }
-        long presentCount = Arrays.stream(edited.tagIds)
-                .filter(tagId -> tagId != TagDictionary.NO_TAG)
-                .count();
-        edited.tagIds = TagSelection.ofIds(edited.tagIds).toIds();
-        return group.isUnion() || edited.tagIds.length == presentCount;
-    }
-
-    private boolean readEdits(EditedTerm edited, long factorBit) {
-        if (edited.tagIds.length > 0 && !readOwnEdits(edited, factorBit)) {
-            return false;
-        }
-        edited.isEdited = edited.edits.length > 0;
-        for (EditedTerm child : edited.children) {
-            if (!readEdits(child, factorBit)) {
-                return false;
-            }
-            edited.isEdited |= child.isEdited;
-        }
-        return true;
-    }
-
-    private boolean readOwnEdits(EditedTerm edited, long factorBit) {
-        long maxEditCount = Math.min(MAX_EDITS, (long) version.getTileCount() * (MAX_EDITS_PER_TILE + tagCount / 2));
-        int maxCount = (int) maxEditCount - editCount;
-        StoredSets.Reader storedSets = binder.storedSets;
-        TagBlocks blocks = edited.blocks;
-        int threshold = edited.term instanceof Term.Group group ? group.threshold() : 0;
-        int[] changes = storedSets == null || blocks == null
-                ? null
-                : storedSets.readChanges(workspace, blocks, threshold, since, maxCount);
-        if (changes != null) {
-            editCount += changes.length;
-            rows.reserveRows(changes.length);
-            Arrays.setAll(changes, index -> 2 * rows.addRow(changes[index] >>> 1, factorBit) + (changes[index] & 1));
-            edited.edits = changes;
-            edited.hasOwnChanges = true;
-            return true;
-        }
-        EditCursor cursor = version.readEditsSince(since, edited.tagIds, maxCount);
-        if (storedSets != null && blocks != null && (cursor == null || cursor.getEditCount() >= MIN_LOGGED_EDITS)) {
-            long savedCost = cursor == null ? version.getTileCount() * SCAN_COST : cursor.getEditCount() * EDIT_COST;
-            storedSets.requestChanges(workspace, blocks, threshold, savedCost);
-        }
-        return cursor != null && (cursor.getEditCount() == 0 || addEdits(edited, cursor, factorBit));
-    }
-
-    private boolean addEdits(EditedTerm edited, EditCursor cursor, long factorBit) {
-        editCount += cursor.getEditCount();
-        int[] edits = new int[cursor.getEditCount()];
-        int count = 0;
-        rows.reserveRows(edits.length);
-        while (cursor.next()) {
-            EditKind kind = cursor.getKind();
-            boolean isMemberEdit = kind == EditKind.ADD || kind == EditKind.REMOVE;
-            if (edited.term instanceof Term.Group && isMemberEdit) {
-                edits[count++] = 2 * rows.addRow(cursor.getRow(), factorBit) + (kind == EditKind.REMOVE ? 1 : 0);
-            } else if (kind != EditKind.TOUCHED
-                    && kind != EditKind.CREATED
-                    && (kind != EditKind.VALUE || edited.term instanceof Term.Leaf)) {
-                return false;
-            }
-        }
-        edited.edits = count == edits.length ? edits : Arrays.copyOf(edits, count);
-        return true;
-    }
-
-    /** Evaluates terms on edited rows, which it refers to by their index. A method returns null once a scan would be cheaper. */
-    private final class Prober {
-        private final long maxCost;
-
-        Prober() {
-            maxCost = Math.min(
-                    Costs.SLICE,
-                    2 * Costs.OPEN * tagCount + version.getTileCount() * (SCAN_COST + tagCount * SCAN_COST_PER_TAG));
-        }
-
-        OptionalLong computeChange() {
-            int[] remaining = new int[rows.count];
-            Arrays.setAll(remaining, index -> index);
-            byte[] states = new byte[rows.count];
-            Arrays.fill(states, (byte) (IS_MEMBER | WAS_MEMBER));
-            int count = remaining.length;
-            for (int step = 0; step < 2 * factors.size() && count > 0; step++) {
-                count = applyFactor(
-                        factors.get(step % factors.size()), step >= factors.size(), remaining, count, states);
-            }
-            long change = 0;
-            for (int index = 0; index < count; index++) {
-                change += (states[remaining[index]] & IS_MEMBER) - (states[remaining[index]] & WAS_MEMBER) / WAS_MEMBER;
-            }
-            return count < 0 ? OptionalLong.empty() : OptionalLong.of(change);
-        }
-
-        /** Evaluates {@code factor} on the rows that are or are not edited in it. Returns the count of the remaining rows, or -1. */
-        private int applyFactor(Factor factor, boolean isEdited, int[] remaining, int count, byte[] states) {
-            int[] selected = new int[count];
-            int selectedCount = 0;
-            long inversion = isEdited ? 0 : -1;
-            for (int index = 0; index < count; index++) {
-                selected[selectedCount] = remaining[index];
-                selectedCount += Long.bitCount((rows.factorBits[remaining[index]] ^ inversion) & factor.bit);
-            }
-            if (selectedCount == 0) {
-                return count;
-            }
-            byte[] results = evaluateTerm(factor.term, isEdited, Arrays.copyOf(selected, selectedCount));
+        Arrays.sort(order);
+        rowCount = rows.count;
+        Memory.write(rowList, rows.rows, 0, rowCount);
+        Arrays.setAll(indexes, index -> index);
+        Arrays.fill(states, (byte) BOTH_STATES);
+        for (int step = 0; step < order.length && rowCount > 0; step++) {
+            int factorIndex = (int) order[step];
+            byte[] results = evaluatePart(factors.get(factorIndex));
             if (results == null) {
-                return -1;
+                return OptionalLong.empty();
             }
-            int negation = factor.isExcluded ? IS_MEMBER | WAS_MEMBER : 0;
-            for (int index = 0; index < selectedCount; index++) {
-                states[selected[index]] &= (byte) (results[index] ^ negation);
-            }
-            int keptCount = 0;
-            for (int index = 0; index < count; index++) {
-                remaining[keptCount] = remaining[index];
-                keptCount += -states[remaining[index]] >>> 31;
-            }
-            return keptCount;
+            retainRows(factorIndex, results);
         }
-
-        private byte @Nullable [] evaluateTerm(EditedTerm edited, boolean mayBeEdited, int[] indexes) {
-            if (edited.hasOwnChanges) {
-                byte[] states = probeNode(edited.term, indexes);
-                if (states != null && mayBeEdited) {
-                    int[] gains = sumGains(edited);
-                    for (int index = 0; index < states.length; index++) {
-                        states[index] ^= (byte) ((gains[indexes[index]] & 1) * WAS_MEMBER);
-                    }
-                }
-                return states;
-            }
-            // Binding a wider term would fold it, which is a scan.
-            if ((!(mayBeEdited && edited.isEdited) && edited.tagCount <= Binder.MAX_OPERANDS / 2)
-                    || edited.term instanceof Term.Leaf) {
-                return probeNode(edited.term, indexes);
-            }
-            return edited.term instanceof Term.Intersection intersection
-                    ? evaluateIntersection(edited, intersection, indexes)
-                    : evaluateGroup(edited, ((Term.Group) edited.term).threshold(), indexes);
+        long change = 0;
+        for (int index = 0; index < rowCount; index++) {
+            change += (states[index] & IS_MEMBER) - (states[index] & WAS_MEMBER) / WAS_MEMBER;
         }
+        return OptionalLong.of(change);
+    }
 
-        private byte @Nullable [] probeNode(Term term, int[] indexes) {
-            binder.startTerm(term);
-            while (binder.advance()) {
-                if (workspace.cost > maxCost) {
-                    return null;
-                }
-            }
-            Node node = binder.getResult();
-            if (workspace.cost + node.estimateProbeCost(indexes.length) > maxCost) {
+    /** Returns about the number of tags whose probes cost as much as those of {@code part}. */
+    private float estimateProbeCount(Part part) {
+        Column column = findColumn(part);
+        int codeCount = column == null ? 0 : Long.bitCount(column.tags().findCodes(part.tagIds()));
+        return 0.5f + part.tagCount() - Math.max(0, codeCount - 1);
+    }
+
+    /** The loop has no branch that depends on the rows. */
+    private void retainRows(int factorIndex, byte[] results) {
+        int negation = factorIndex < root.getFactorCount() && root.isExcluded(factorIndex) ? BOTH_STATES : 0;
+        int keptCount = 0;
+        int uneditedCount = 0;
+        int acceptedCount = 0;
+        for (int index = 0; index < rowCount; index++) {
+            int rowIndex = indexes[index];
+            int result = results[index] ^ negation;
+            int state = states[index] & result;
+            long factorBits = rows.factorBits[rowIndex];
+            int isUnedited = (int) (~factorBits >>> factorIndex) & 1;
+            uneditedCount += isUnedited;
+            acceptedCount += isUnedited & result;
+            factorBits &= ~(1L << factorIndex);
+            rows.factorBits[rowIndex] = factorBits;
+            indexes[keptCount] = rowIndex;
+            states[keptCount] = (byte) state;
+            Memory.putInt(rowList, keptCount, rows.rows[rowIndex]);
+            int hasLaterEdits = (int) ((factorBits | -factorBits) >>> (Long.SIZE - 1));
+            keptCount += ((state ^ state >>> 1) | (state & hasLaterEdits)) & 1;
+        }
+        rowCount = keptCount;
+        plan.recordSelectivity(factorIndex, uneditedCount, acceptedCount);
+    }
+
+    /** Returns the states of the remaining rows. */
+    private byte @Nullable [] evaluatePart(Part part) {
+        return switch (part.term()) {
+            case Term.Intersection intersection -> evaluateIntersection(part, intersection);
+            case Term.Group group when edits.isLogged(part) -> evaluateLoggedGroup(part, group.threshold());
+            case Term.Group group -> evaluateGroup(part, group.threshold());
+            case Term.Leaf leaf -> evaluateLeaf(leaf);
+        };
+    }
+
+    private byte @Nullable [] evaluateIntersection(Part part, Term.Intersection intersection) {
+        byte[] results = new byte[rowCount];
+        Arrays.fill(results, (byte) BOTH_STATES);
+        for (int factor = 0; factor < part.children().size(); factor++) {
+            byte[] factorResults = evaluatePart(part.children().get(factor));
+            if (factorResults == null) {
                 return null;
             }
-            long rowList = listRows(indexes);
-            long marks = workspace.allocateMarks(indexes.length);
-            node.markRows(rowList, marks, indexes.length, 0, version.getTileCount());
-            byte[] states = new byte[indexes.length];
-            for (int index = 0; index < states.length; index++) {
-                states[index] = (byte) (-Memory.getInt(marks, index) & (IS_MEMBER | WAS_MEMBER));
+            for (int index = 0; index < rowCount; index++) {
+                results[index] &=
+                        (byte) (intersection.isExcluded(factor) ? ~factorResults[index] : factorResults[index]);
             }
-            return states;
         }
+        return results;
+    }
 
-        private byte @Nullable [] evaluateIntersection(
-                EditedTerm edited, Term.Intersection intersection, int[] indexes) {
-            byte[] states = new byte[indexes.length];
-            Arrays.fill(states, (byte) (IS_MEMBER | WAS_MEMBER));
-            for (int factor = 0; factor < edited.children.size(); factor++) {
-                byte[] results = evaluateTerm(edited.children.get(factor), true, indexes);
-                if (results == null) {
-                    return null;
-                }
-                for (int index = 0; index < states.length; index++) {
-                    states[index] &= (byte) (intersection.isExcluded(factor) ? ~results[index] : results[index]);
-                }
-            }
-            return states;
-        }
-
-        private byte @Nullable [] evaluateGroup(EditedTerm edited, int threshold, int[] indexes) {
-            long[] counts = countTags(edited.tagIds, indexes);
-            if (counts == null) {
+    /** The tags of a leaf have no edits. */
+    private byte @Nullable [] evaluateLeaf(Term.Leaf leaf) {
+        binder.startTerm(leaf);
+        while (binder.advance()) {
+            if (workspace.cost > maxCost) {
                 return null;
             }
-            int[] gains = sumGains(edited);
-            long[] earlierCounts = new long[counts.length];
-            Arrays.setAll(earlierCounts, index -> counts[index] - gains[indexes[index]]);
-            for (EditedTerm child : edited.children) {
-                byte[] results = evaluateTerm(child, true, indexes);
-                if (results == null) {
+        }
+        Node node = binder.getResult();
+        if (workspace.cost + node.estimateProbeCost(rowCount) > maxCost) {
+            return null;
+        }
+        long leafMarks = workspace.allocateMarks(rowCount);
+        node.markRows(rowList, leafMarks, rowCount, 0, version.getTileCount());
+        byte[] results = new byte[rowCount];
+        for (int index = 0; index < rowCount; index++) {
+            results[index] = (byte) (-Memory.getInt(leafMarks, index) & BOTH_STATES);
+        }
+        return results;
+    }
+
+    /** The log tells both states of the rows that it has changed. */
+    private byte @Nullable [] evaluateLoggedGroup(Part part, int threshold) {
+        int[] gains = edits.sumGains(part, rows.count);
+        long unchangedRows = workspace.allocateRows(rowCount + 1L);
+        int unchangedCount = 0;
+        for (int index = 0; index < rowCount; index++) {
+            Memory.putInt(unchangedRows, unchangedCount, Memory.getInt(rowList, index));
+            unchangedCount += ~gains[indexes[index]] & 1;
+        }
+        long[] counts = new long[unchangedCount];
+        if (unchangedCount > 0 && !addCounts(part, threshold, unchangedRows, counts)) {
+            return null;
+        }
+        byte[] results = new byte[rowCount];
+        for (int index = 0, unchangedIndex = 0; index < rowCount; index++) {
+            int gain = gains[indexes[index]];
+            results[index] = (byte)
+                    (gain == 0
+                            ? testCount(threshold, counts[unchangedIndex++]) * BOTH_STATES
+                            : gain > 0 ? IS_MEMBER : WAS_MEMBER);
+        }
+        return results;
+    }
+
+    private byte @Nullable [] evaluateGroup(Part part, int threshold) {
+        long[] counts = new long[rowCount];
+        if (!addCounts(part, edits.hasOwnEdits(part) ? Integer.MAX_VALUE : threshold, rowList, counts)) {
+            return null;
+        }
+        int[] gains = edits.hasOwnEdits(part) ? edits.sumGains(part, rows.count) : null;
+        if (!part.children().isEmpty()) {
+            gains = gains == null ? new int[rows.count] : gains;
+            for (Part child : part.children()) {
+                byte[] childResults = evaluatePart(child);
+                if (childResults == null) {
                     return null;
                 }
-                for (int index = 0; index < counts.length; index++) {
-                    counts[index] += results[index] & IS_MEMBER;
-                    earlierCounts[index] += (results[index] & WAS_MEMBER) / WAS_MEMBER;
+                for (int index = 0; index < rowCount; index++) {
+                    int state = childResults[index];
+                    counts[index] += state & IS_MEMBER;
+                    gains[indexes[index]] += (state & IS_MEMBER) - (state & WAS_MEMBER) / WAS_MEMBER;
                 }
             }
-            byte[] states = new byte[indexes.length];
-            for (int index = 0; index < states.length; index++) {
-                states[index] = (byte) ((Term.Group.acceptsCount(threshold, counts[index]) ? IS_MEMBER : 0)
-                        | (Term.Group.acceptsCount(threshold, earlierCounts[index]) ? WAS_MEMBER : 0));
-            }
-            return states;
         }
+        byte[] results = new byte[rowCount];
+        for (int index = 0; index < rowCount; index++) {
+            int gain = gains == null ? 0 : gains[indexes[index]];
+            int isMember = testCount(threshold, counts[index]);
+            int wasMember = testCount(threshold, counts[index] - gain);
+            results[index] = (byte) (isMember * IS_MEMBER | wasMember * WAS_MEMBER);
+        }
+        return results;
+    }
 
-        /** Returns for each edited row its adds minus its removes. */
-        private int[] sumGains(EditedTerm edited) {
-            int[] gains = new int[rows.count];
-            for (int edit : edited.edits) {
-                gains[edit >>> 1] += 1 - 2 * (edit & 1);
-            }
-            return gains;
-        }
+    /** Returns 1 if a row in {@code count} operands is a member, and otherwise 0. */
+    private static int testCount(int threshold, long count) {
+        return (int) (threshold == Term.Group.PARITY ? count & 1 : (threshold - 1 - count) >>> (Long.SIZE - 1));
+    }
 
-        /** Returns for each row how many of the tags have it. */
-        private long @Nullable [] countTags(int[] tagIds, int[] indexes) {
-            workspace.cost += (long) tagIds.length * indexes.length * Costs.BITSET_PROBE;
-            long rowList = listRows(indexes);
-            long marks = workspace.allocateMarks(indexes.length);
-            long[] counts = new long[indexes.length];
-            Operand[] tags = new Operand[Math.min(Workspace.BATCH_TAGS, tagIds.length)];
-            for (int from = 0; from < tagIds.length; from += tags.length) {
-                int batchCount = Math.min(tags.length, tagIds.length - from);
-                System.arraycopy(tagIds, from, workspace.tagIds, 0, batchCount);
-                workspace.prefetchTags(version, batchCount);
-                int openCount = 0;
-                for (int index = from; index < from + batchCount; index++) {
-                    if (workspace.cost > maxCost) {
-                        return null;
-                    }
-                    tags[openCount] = workspace.openTag(version, tagIds[index]);
-                    openCount += tags[openCount].isEmpty(0) ? 0 : 1;
-                }
-                workspace.prefetchSearches(tags, openCount, rowList, indexes.length);
-                for (int index = 0; index < openCount; index++) {
-                    tags[index].addCounts(counts, rowList, marks);
-                }
+    /** Adds for each of {@code probedRows} how many of the part's own tags have it. The counts may saturate from {@code maxCount} on. */
+    private boolean addCounts(Part part, int maxCount, long probedRows, long[] counts) {
+        int[] tagIds = part.tagIds();
+        Column column = findColumn(part);
+        long codeSet = column == null ? 0 : column.tags().findCodes(tagIds);
+        if (column != null && codeSet != 0) {
+            column.addCounts(workspace, counts, probedRows, codeSet);
+            tagIds = column.tags().listOtherTags(tagIds);
+        } else if (binder.storedSets != null && part.window() != null) {
+            Operand digits = binder.storedSets.findSet(workspace, part.window(), 0, maxCount, false);
+            if (digits != null) {
+                digits.addCounts(counts, probedRows, marks);
+                workspace.cost += (long) counts.length * digits.count * TagProber.BITSET_COST;
+                return true;
             }
-            return counts;
         }
+        return TagProber.addCounts(workspace, version, tagIds, probedRows, counts, maxCost);
+    }
 
-        private long listRows(int[] indexes) {
-            long rowList = workspace.allocateRows(indexes.length);
-            for (int index = 0; index < indexes.length; index++) {
-                Memory.putInt(rowList, index, rows.rows[indexes[index]]);
-            }
-            return rowList;
-        }
+    private @Nullable Column findColumn(Part part) {
+        return binder.storedSets != null && part.term() instanceof Term.Group group && group.family() != null
+                ? binder.storedSets.findColumn(workspace, group.family())
+                : null;
     }
 }

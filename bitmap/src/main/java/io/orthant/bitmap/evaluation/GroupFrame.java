@@ -64,10 +64,11 @@ final class GroupFrame extends Binder.Frame {
     }
 
     /** Returns a frame for the tags of one block, which builds on the stored sets within it. */
-    static GroupFrame ofBlock(Pass pass, StoredSets.Reader storedSets, StoredSets.Candidate candidate) {
-        int threshold = candidate.isCount() ? candidate.blocks().getTagCount(candidate.block()) + 1 : 1;
+    static GroupFrame ofBlock(Pass pass, StoredSets.Reader storedSets, StoredSets.Block block) {
+        int maxCount = (1 << block.countDigits()) - 1;
+        int threshold = maxCount == 1 ? 1 : maxCount + 1;
         GroupFrame frame = new GroupFrame(pass, null, Term.Group.of(threshold, List.of(), List.of(), List.of()), null);
-        frame.tags = new TagCover(frame, storedSets, candidate.blocks(), candidate.block(), candidate.isCount(), false);
+        frame.tags = new TagCover(frame, storedSets, block.blocks(), block.index(), maxCount, null, false);
         return frame;
     }
 
@@ -167,8 +168,32 @@ final class GroupFrame extends Binder.Frame {
         }
         // A count of named tags may repeat one, which a stored count cannot.
         if (storedSets != null && group.isUnion() && TagBlocks.isStorable(tagIds.length)) {
-            return new TagCover(this, storedSets, TagBlocks.ofList(tagIds), 0, false, true);
+            return coverTags(storedSets, TagBlocks.ofList(tagIds));
         }
+        return iterateIds(tagIds);
+    }
+
+    /** Adds the column or the stored sets that stand in for some of the tags, and returns the other tags. */
+    private TagIterator coverTags(StoredSets.Reader reader, TagBlocks blocks) {
+        String family = group.isUnion() ? group.family() : null;
+        Column column = family == null ? null : reader.findColumn(pass.workspace, family);
+        long codeSet = column == null ? 0 : column.tags().findCodes(blocks.getTagIds());
+        if (family != null && column != null && codeSet != 0) {
+            ColumnNode node = new ColumnNode(pass, column, codeSet);
+            long savedCost = column.tags().sumScanCosts(codeSet)
+                    - node.scanCost * pass.version.getTileCount() / pass.getTileCount();
+            if (savedCost > 0) {
+                reader.recordColumnUse(family, savedCost);
+                addChild(node);
+                operandCount += node.operandCount;
+                return iterateIds(column.tags().listOtherTags(blocks.getTagIds()));
+            }
+        }
+        int maxCount = group.threshold() == Term.Group.PARITY ? Integer.MAX_VALUE : group.threshold();
+        return new TagCover(this, reader, blocks, 0, maxCount, column == null ? family : null, true);
+    }
+
+    private static TagIterator iterateIds(int[] tagIds) {
         int[] nextIndex = {0};
         return batch -> {
             int length = Math.min(batch.length, tagIds.length - nextIndex[0]);
@@ -181,8 +206,7 @@ final class GroupFrame extends Binder.Frame {
     private TagIterator iterateMatches(Expression.TagMatcher matcher) {
         TagSelection selection = pass.workspace.selectTags(pass.version, matcher);
         return storedSets != null && TagBlocks.isStorable(selection.getTagCount())
-                ? new TagCover(
-                        this, storedSets, storedSets.provideBlocks(matcher, selection), 0, !group.isUnion(), true)
+                ? coverTags(storedSets, storedSets.provideBlocks(matcher, selection))
                 : new SelectedTags(pass.workspace, pass.version, selection);
     }
 

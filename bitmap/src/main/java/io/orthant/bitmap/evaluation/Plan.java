@@ -19,9 +19,16 @@ public final class Plan implements Selector {
     /** The Java heap of a term, or of a tag with a typical name. */
     private static final int PART_BYTES = 96;
 
+    /** The Java heap of the resolved tags, apart from the IDs of the named ones. */
+    private static final int RESOLVED_BYTES = 1024;
+
+    /** The resolved tags are kept unless the patterns and tag ranges select more. Most share their IDs with other plans. */
+    private static final int MAX_KEPT_MATCHES = 256;
+
     final Term.Intersection root;
     private final boolean readsKnownUsers;
     private final int partCount;
+    private volatile @Nullable ResolvedPlan resolved;
 
     private Plan(Expression expression) {
         TermCompiler compiler = new TermCompiler();
@@ -41,7 +48,7 @@ public final class Plan implements Selector {
 
     /** Returns about the Java heap that this plan retains. */
     public long getHeapBytes() {
-        return (long) partCount * PART_BYTES;
+        return (long) partCount * PART_BYTES + RESOLVED_BYTES;
     }
 
     /** Returns about the CPU time of a count on {@code version} without shared work, from a sample of its tags. It loads no cold tag. */
@@ -64,6 +71,16 @@ public final class Plan implements Selector {
     @Override
     public int hashCode() {
         return root.hashCode();
+    }
+
+    /** The caller must have retained the version that it reads. */
+    ResolvedPlan resolveTags(TagDictionary dictionary, StoredSets.@Nullable Reader storedSets) {
+        ResolvedPlan current = resolved;
+        if (current == null || !current.isCurrent(dictionary)) {
+            current = new ResolvedPlan(root, dictionary, storedSets, current);
+            resolved = current.factors.isEmpty() || current.tagCount <= partCount + MAX_KEPT_MATCHES ? current : null;
+        }
+        return current;
     }
 
     /** Writes the IDs of the named tags of the root's small groups to {@code tagIds}, as far as they fit, and returns their count. */

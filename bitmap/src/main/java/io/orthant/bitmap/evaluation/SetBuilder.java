@@ -2,53 +2,75 @@ package io.orthant.bitmap.evaluation;
 
 import org.jspecify.annotations.Nullable;
 
-/** Builds the {@link StoredSets} that a pass has made worth storing, one after another: it binds a set's tags, and then writes it. */
+/** Builds a {@link StoredSet}: it binds the tags of a block, and then writes their counts. The caller releases the workspace. */
 final class SetBuilder implements Operation {
     private final Binder binder;
-    private final Workspace workspace;
+    private final Pass pass;
     private final StoredSets.Reader storedSets;
-    private final Workspace.Mark mark;
-    private @Nullable StoredSet unpublishedSet;
+    private final StoredSet set;
     private @Nullable Operation writing;
+    private boolean isPublished;
 
-    SetBuilder(Binder binder, StoredSets.Reader storedSets) {
+    /** The digits and the overflow of counts that are still to be saturated. */
+    private @Nullable Operand counters;
+
+    private int nextTile;
+
+    private SetBuilder(Binder binder, StoredSets.Reader storedSets, StoredSets.Block block, StoredSet set) {
         this.binder = binder;
         this.storedSets = storedSets;
-        workspace = binder.pass.workspace;
-        mark = workspace.createMark();
+        this.set = set;
+        pass = binder.pass;
+        pass.workspace.addResource(this::discardUnpublishedSet);
+        binder.startFrame(GroupFrame.ofBlock(pass, storedSets, block));
+    }
+
+    /** The pass of {@code binder} must cover its range. */
+    static Operation start(Binder binder, StoredSets.Reader storedSets, StoredSets.Block block) {
+        StoredSet set = storedSets.tryCreateSet(block);
+        return set == null ? FINISHED : new SetBuilder(binder, storedSets, block, set);
     }
 
     @Override
     public boolean advance() {
-        if (unpublishedSet == null) {
-            return startNextSet();
-        }
         if (writing == null) {
             if (!binder.advance()) {
-                writing = binder.pass.startWriting(binder.getResult(), unpublishedSet.getDigits());
+                counters = set.digitCount > 1 && set.isSaturating() ? allocateCounters() : null;
+                writing = pass.startWriting(binder.getResult(), counters == null ? set.getDigits() : counters);
             }
         } else if (!writing.advance()) {
-            storedSets.publishSet(unpublishedSet);
-            unpublishedSet = null;
-            writing = null;
-            workspace.releaseTo(mark);
+            writing = FINISHED;
+            if (counters != null && nextTile < pass.toTile) {
+                saturateTile(counters, nextTile++);
+            } else {
+                storedSets.publishBitsets(set);
+                isPublished = true;
+            }
         }
-        return true;
+        return !isPublished;
     }
 
-    private boolean startNextSet() {
-        StoredSets.Candidate candidate = storedSets.takeCandidate();
-        unpublishedSet = candidate == null ? null : storedSets.tryCreateSet(candidate);
-        if (candidate != null && unpublishedSet != null) {
-            workspace.addResource(this::discardUnpublishedSet);
-            binder.startFrame(GroupFrame.ofBlock(binder.pass, storedSets, candidate));
+    private Operand allocateCounters() {
+        long stride = Workspace.computeStride(pass.toTile);
+        Workspace.Register register = pass.workspace.acquireRegister((set.digitCount + 1) * stride);
+        pass.workspace.addRegister(register);
+        return Operand.ofDigits(register.address(), stride, set.digitCount + 1, pass.toTile);
+    }
+
+    private void saturateTile(Operand source, int tile) {
+        Workspace workspace = pass.workspace;
+        Operand target = set.getDigits();
+        for (int digit = 0; digit < set.digitCount; digit++) {
+            workspace.bitsetUnion.add(source.getBitset(tile) + digit * source.getDigitStride());
+            workspace.bitsetUnion.add(source.getBitset(tile) + set.digitCount * source.getDigitStride());
+            workspace.bitsetUnion.writeTo(target.getBitset(tile) + digit * target.getDigitStride(), 1);
         }
-        return candidate != null;
+        workspace.cost += set.digitCount * Costs.BITSET_TILE;
     }
 
     private void discardUnpublishedSet() {
-        if (unpublishedSet != null) {
-            unpublishedSet.discard();
+        if (!isPublished) {
+            set.discard();
         }
     }
 }

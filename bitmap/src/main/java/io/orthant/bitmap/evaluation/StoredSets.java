@@ -1,33 +1,66 @@
 package io.orthant.bitmap.evaluation;
 
 import io.orthant.bitmap.expression.Expression;
+import io.orthant.bitmap.kernel.BitCodes;
 import io.orthant.bitmap.memory.NativeHeap;
 import io.orthant.bitmap.names.TagDictionary;
 import io.orthant.bitmap.names.TagSelection;
+import io.orthant.bitmap.storage.EditCursor;
 import io.orthant.bitmap.storage.EditPosition;
 import io.orthant.bitmap.storage.RangeVersion;
 import java.lang.ref.Cleaner;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.LongFunction;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A node's cache of {@link StoredSet}s: the unions and counts of tags that many counts read together, such as a window of days. A set
- * only replaces the work of computing it, so any may be discarded at any time. Thread-safe. See journal/stored-sets.md.
+ * A node's cache of {@link StoredSet}s and {@link StoredColumn}s, which stand in for the tags that many counts read together, such as a window
+ * of days or an age band. Both are called sets here. A set only replaces the work of computing it, so any may be discarded at any time.
+ * Thread-safe. See journal/stored-sets.md.
  *
- * <p>Each {@link TagBlocks block} of tags in each range has a <em>score</em>: the cost that its set has saved, or would have saved. Scores
+ * <p>Each {@link Candidate} in each range has a <em>score</em>: the cost that its set has saved, or would have saved. Scores
  * halve whenever the node has done a certain amount of work. A pass builds a set once its score has paid for that several times. If the
  * cache is full, the score per byte must also clearly exceed that of the sets which make room.
  */
 public final class StoredSets implements AutoCloseable {
-    /** A block of tags that may be worth storing. */
-    record Candidate(TagBlocks blocks, int block, boolean isCount, long savedCost) {}
+    /** Tags that may be worth storing. */
+    sealed interface Candidate {
+        /** Is equal for candidates whose sets replace each other. */
+        long computeHash();
+    }
+
+    /** @param maxCount up to which the set must count the tags of a row; 1 for a union */
+    record Block(TagBlocks blocks, int index, int maxCount, long savedCost) implements Candidate {
+        static long computeHash(TagBlocks blocks, int index, int maxCount) {
+            return blocks.getHash(index) + (maxCount > 1 ? 1 : 0);
+        }
+
+        @Override
+        public long computeHash() {
+            return computeHash(blocks, index, maxCount);
+        }
+
+        int countDigits() {
+            return StoredSet.countDigits(blocks.getTagCount(index), maxCount);
+        }
+    }
+
+    /** See {@link ColumnTags}. */
+    record Family(String prefix) implements Candidate {
+        @Override
+        public long computeHash() {
+            return prefix.hashCode();
+        }
+    }
 
     private record MatchedBlocks(TagSelection selection, TagBlocks blocks) {}
 
@@ -55,6 +88,17 @@ public final class StoredSets implements AutoCloseable {
     private static final int BYTES_PER_MATCHER = 1024;
     private static final int BYTES_PER_MATCHED_TAG = 40;
 
+    /** Per tile, about the cost of building a column. */
+    private static final long COLUMN_TILE_COST = 100_000;
+
+    /** A family that suits no column is examined again after this many periods, or once this many others have been rejected. */
+    private static final int REJECTION_PERIODS = 8;
+
+    private static final int MAX_REJECTIONS = 1 << 14;
+
+    /** Bounds the time that choosing among them takes. */
+    private static final int MAX_FAMILY_TAGS = 4_096;
+
     private static final int MIN_SCORE_SLOTS = 1 << 8;
     private static final int MAX_SCORE_SLOTS = 1 << 17;
     private static final int BYTES_PER_SCORE_SLOT = 8 << 10;
@@ -63,14 +107,19 @@ public final class StoredSets implements AutoCloseable {
 
     private final LongSupplier maxBytes;
     private final NativeHeap heap = new NativeHeap(Long.MAX_VALUE);
-    private final Map<Long, StoredSet> setsByKey = new ConcurrentHashMap<>();
+    private final Map<Long, StoredItem> setsByKey = new ConcurrentHashMap<>();
+    private final Map<Long, Long> rejectionPeriodsByKey = new ConcurrentHashMap<>();
     private final Map<Expression.TagMatcher, MatchedBlocks> blocksByMatcher = new ConcurrentHashMap<>();
+
+    /** For each family with too many tags, the dictionary's epoch, in which it can only grow. */
+    private final Map<String, Integer> epochsByLargeFamily = new ConcurrentHashMap<>();
+
     private final AtomicLong blocksBytes = new AtomicLong();
     private final AtomicLong totalCost = new AtomicLong();
     private final LongAdder useCount = new LongAdder();
 
     /** All sets that may not be discarded yet, in an order that depends only on the calls. Guarded by this. */
-    private final List<StoredSet> sets = new ArrayList<>();
+    private final List<StoredItem> sets = new ArrayList<>();
 
     private int nextExaminedIndex;
     private long buildCount;
@@ -117,7 +166,7 @@ public final class StoredSets implements AutoCloseable {
     /** Frees the memory now, instead of once this is unreachable. Every evaluation that uses the sets must have ended. */
     @Override
     public synchronized void close() {
-        sets.forEach(StoredSet::discard);
+        sets.forEach(StoredItem::discard);
         sets.clear();
         setsByKey.clear();
         heap.close();
@@ -168,7 +217,7 @@ public final class StoredSets implements AutoCloseable {
                 return false;
             }
             int index = findVictim(period);
-            StoredSet victim = sets.get(index);
+            StoredItem victim = sets.get(index);
             double minDensity = MIN_ADVANTAGE_OVER_VICTIM * computeDensity(victim, period);
             admissionDensity = minDensity;
             admissionPeriod = period;
@@ -195,26 +244,26 @@ public final class StoredSets implements AutoCloseable {
         return victimIndex;
     }
 
-    private static double computeDensity(StoredSet set, long period) {
+    private static double computeDensity(StoredItem set, long period) {
         return set.isDiscarded() ? 0 : (double) decayScore(set.score, set.scorePeriod, period) / set.getByteCount();
     }
 
     private void removeSet(int index) {
-        StoredSet set = sets.get(index);
+        StoredItem set = sets.get(index);
         sets.set(index, sets.getLast());
         sets.removeLast();
         setsByKey.remove(set.key, set);
         set.discard();
     }
 
-    private synchronized void addSet(StoredSet set) {
+    private synchronized void addSet(StoredItem set) {
         buildCount++;
         // Each addition examines one set, so discarded ones do not accumulate while there is room.
         if (!sets.isEmpty() && sets.get((int) (buildCount % sets.size())).isDiscarded()) {
             removeSet((int) (buildCount % sets.size()));
         }
         sets.add(set);
-        StoredSet replaced = setsByKey.put(set.key, set);
+        StoredItem replaced = setsByKey.put(set.key, set);
         if (replaced != null) {
             replaced.discard();
         }
@@ -228,6 +277,9 @@ public final class StoredSets implements AutoCloseable {
         private final int dictionaryEpoch;
         private final long period = getPeriod();
         private final ArrayDeque<Candidate> candidates = new ArrayDeque<>(0);
+
+        /** Those that the workspace holds. */
+        private final Map<String, Column> columnsByFamily = new HashMap<>();
 
         private Reader(RangeVersion version, boolean measuresBenefits) {
             this.version = version;
@@ -257,10 +309,26 @@ public final class StoredSets implements AutoCloseable {
             return matched.blocks;
         }
 
+        /** Returns the tags of {@code family}, or none if they are too many for a column. */
+        TagSelection selectFamily(String family) {
+            if (Objects.equals(epochsByLargeFamily.get(family), dictionaryEpoch)) {
+                return TagSelection.EMPTY;
+            }
+            TagSelection selection = version.getTagDictionary().selectTags(new Expression.Pattern(family));
+            if (selection.getTagCount() <= MAX_FAMILY_TAGS) {
+                return selection;
+            }
+            if (epochsByLargeFamily.size() >= MAX_REJECTIONS) {
+                epochsByLargeFamily.clear();
+            }
+            epochsByLargeFamily.put(family, dictionaryEpoch);
+            return TagSelection.EMPTY;
+        }
+
         /** Returns the set of a block, which {@code workspace} then holds, or null if none is stored for this version. */
         @Nullable
-        Operand findSet(Workspace workspace, TagBlocks blocks, int block, boolean isCount, boolean addsScore) {
-            StoredSet set = lookUpSet(workspace, blocks, block, isCount);
+        Operand findSet(Workspace workspace, TagBlocks blocks, int block, int maxCount, boolean addsScore) {
+            StoredSet set = lookUpSet(workspace, blocks, block, maxCount);
             Operand digits = set == null ? null : set.openDigits(workspace, version, dictionaryEpoch);
             if (set != null && digits != null) {
                 recordUse(set, addsScore ? set.savedCost : 0);
@@ -268,87 +336,201 @@ public final class StoredSets implements AutoCloseable {
             return digits;
         }
 
-        /** Returns the {@link ChangeLog changes} of the rows in at least {@code threshold} of all tags, or null if they are unknown. */
-        int @Nullable [] readChanges(
-                Workspace workspace, TagBlocks blocks, int threshold, EditPosition since, int maxCount) {
-            StoredSet set = lookUpSet(workspace, blocks, 0, threshold > 1);
-            int[] changes = set == null
-                    ? null
-                    : set.readChanges(workspace, version, dictionaryEpoch, since, threshold, maxCount);
-            if (set != null && changes != null) {
-                recordUse(set, set.logSavedCost);
+        /** Like {@link #findSet}. */
+        @Nullable
+        Column findColumn(Workspace workspace, String family) {
+            Column column = columnsByFamily.get(family);
+            if (column == null && setsByKey.get(computeKey(new Family(family))) instanceof StoredColumn stored) {
+                column = stored.openColumn(workspace, version, dictionaryEpoch);
+                if (column != null) {
+                    columnsByFamily.put(family, column);
+                    workspace.addResource(() -> columnsByFamily.remove(family));
+                }
             }
-            return changes;
+            return column;
         }
 
-        /** Reports that {@link #readChanges} would have saved {@code savedCost}. */
-        void requestChanges(Workspace workspace, TagBlocks blocks, int threshold, long savedCost) {
-            StoredSet set = lookUpSet(workspace, blocks, 0, threshold > 1);
-            if (set == null || set.isDiscarded()) {
-                addScore(computeKey(blocks, 0, threshold > 1), savedCost, period);
-            } else {
-                set.startLog(workspace, version, dictionaryEpoch, savedCost);
+        void recordColumnUse(String family, long savedCost) {
+            StoredItem stored = setsByKey.get(computeKey(new Family(family)));
+            if (stored != null) {
+                recordUse(stored, savedCost);
             }
+        }
+
+        /** Returns the log of {@code family} if it has the edits up to this version. It is discarded once it has cost more than it has saved. */
+        @Nullable
+        ChangeLog findLog(Workspace workspace, TagBlocks family) {
+            if (!(setsByKey.get(computeLogKey(family)) instanceof ChangeLog log)
+                    || !family.hasTagIds(0, log.tags.getTagIds())) {
+                return null;
+            }
+            long startCost = workspace.cost;
+            boolean isCurrent = log.tryAdvance(workspace, version, dictionaryEpoch);
+            log.score -= workspace.cost - startCost;
+            if (log.score < 0) {
+                log.discard();
+            }
+            return isCurrent ? log : null;
+        }
+
+        /**
+         * Reports that a log of {@code family} from {@code since} on would have saved {@code savedCost}. Returns such a log once it has earned
+         * its cost.
+         *
+         * @param editCount about the edits that it would have
+         */
+        @Nullable
+        ChangeLog requestLog(Workspace workspace, TagBlocks family, EditPosition since, int editCount, long savedCost) {
+            long key = computeLogKey(family);
+            long score = addScore(key, savedCost, period);
+            if (score < (long) editCount * family.getTagCount(0) * TagProber.BITSET_COST) {
+                return null;
+            }
+            addScore(key, -score, period);
+            int tileCount = version.getTileCount();
+            EditCursor edits = version.readEditsSince(since, family.getTagIds(), ChangeLog.getMaxCapacity(tileCount));
+            if (edits == null) {
+                return null;
+            }
+            int capacity = ChangeLog.computeCapacity(edits.getEditCount(), tileCount);
+            long byteCount = ChangeLog.computeBytes(family, capacity);
+            if ((setsByKey.get(key) instanceof ChangeLog existing
+                            && !existing.isDiscarded()
+                            && existing.getCapacity() >= capacity)
+                    || !makeRoom(byteCount, (double) score / byteCount)) {
+                return null;
+            }
+            ChangeLog log = new ChangeLog(heap, key, family, capacity, since, dictionaryEpoch);
+            log.score = score;
+            log.scorePeriod = period;
+            addSet(log);
+            return log.tryAdvance(workspace, version, dictionaryEpoch) ? log : null;
         }
 
         /** @param buildCost that of scanning the block's tags */
-        void reportBenefit(Candidate candidate, long buildCost) {
-            long key = computeKey(candidate.blocks, candidate.block, candidate.isCount);
-            long score = addScore(key, candidate.savedCost, period);
-            double minDensity = Math.scalb(admissionDensity, (int) (admissionPeriod - period));
-            long writeCost = buildCost - candidate.savedCost;
-            if (score >= MIN_SCORE_PER_BUILD_COST * (buildCost + writeCost)
-                    && score > minDensity * computeBytes(candidate)
-                    && candidates.size() < MAX_BUILDS_PER_PASS
-                    && candidates.stream()
-                            .noneMatch(other -> key == computeKey(other.blocks, other.block, other.isCount))) {
-                candidates.add(candidate);
+        void reportBenefit(Block block, long buildCost) {
+            long score = addScore(computeKey(block), block.savedCost, period);
+            long writeCost = buildCost - block.savedCost;
+            if (score >= MIN_SCORE_PER_BUILD_COST * (buildCost + writeCost)) {
+                addCandidate(block, score, block.countDigits());
             }
         }
 
-        void finishScans(long cost) {
+        /** Reports that a union of tags of {@code family}, which has no column, has cost {@code scanCost}. */
+        void reportFamilyCost(String family, long scanCost) {
+            long savedCost = scanCost - version.getTileCount() * ColumnNode.SCAN_TILE_COST;
+            Family candidate = new Family(family);
+            long key = computeKey(candidate);
+            Long rejectionPeriod = rejectionPeriodsByKey.get(key);
+            if (savedCost > 0 && (rejectionPeriod == null || period - rejectionPeriod >= REJECTION_PERIODS)) {
+                long score = addScore(key, savedCost, period);
+                if (score >= version.getTileCount() * COLUMN_TILE_COST) {
+                    addCandidate(candidate, score, BitCodes.MAX_DIGITS);
+                }
+            }
+        }
+
+        void rejectFamily(Family family) {
+            if (rejectionPeriodsByKey.size() >= MAX_REJECTIONS) {
+                rejectionPeriodsByKey.clear();
+            }
+            rejectionPeriodsByKey.put(computeKey(family), period);
+        }
+
+        /**
+         * Returns an operation that builds the sets which the scans have made worth storing, the smaller blocks of a group first.
+         *
+         * @param cost that of the scans
+         */
+        Operation finishScans(Binder binder, long cost) {
             totalCost.addAndGet(cost);
             if (heap.getUsedBytes() > Math.max(0, maxBytes.getAsLong())) {
                 trimSets();
             }
+            Workspace workspace = binder.pass.workspace;
+            Workspace.Mark mark = workspace.createMark();
+            Operation[] building = {Operation.FINISHED};
+            return () -> {
+                if (building[0].advance()) {
+                    return true;
+                }
+                workspace.releaseTo(mark);
+                Candidate candidate = candidates.pollLast();
+                building[0] = switch (candidate) {
+                    case null -> Operation.FINISHED;
+                    case Block block -> SetBuilder.start(binder, this, block);
+                    case Family family -> ColumnBuilder.start(binder.pass, this, family);
+                };
+                return candidate != null;
+            };
         }
 
-        /** Returns the next candidate, the smaller blocks of a group first, or null after the last. */
+        /** Returns an unwritten set, for the caller to {@link #publishBitsets publish} or discard, or null if it is not admitted. */
         @Nullable
-        Candidate takeCandidate() {
-            return candidates.pollLast();
+        StoredSet tryCreateSet(Block block) {
+            return tryCreateBitsets(
+                    block, block.countDigits(), key -> new StoredSet(heap, key, block, version, dictionaryEpoch));
         }
 
-        /** Returns an unwritten set, for the caller to {@link #publishSet publish} or discard, or null if it is not admitted. */
+        /** Like {@link #tryCreateSet}. A family that is not admitted loses its score, since examining it is expensive. */
         @Nullable
-        StoredSet tryCreateSet(Candidate candidate) {
-            long key = computeKey(candidate.blocks, candidate.block, candidate.isCount);
+        StoredColumn tryCreateColumn(Family family, ColumnTags tags, long[] rowCounts) {
+            StoredColumn column = tryCreateBitsets(
+                    family,
+                    tags.countDigits(),
+                    key -> new StoredColumn(heap, key, tags, rowCounts, version, dictionaryEpoch));
+            if (column == null) {
+                long key = computeKey(family);
+                addScore(key, -addScore(key, 0, period), period);
+            }
+            return column;
+        }
+
+        void publishBitsets(StoredBitsets set) {
+            addSet(set);
+        }
+
+        private <T extends StoredBitsets> @Nullable T tryCreateBitsets(
+                Candidate candidate, int digitCount, LongFunction<T> constructor) {
+            long key = computeKey(candidate);
             long score = addScore(key, 0, period);
-            StoredSet existing = setsByKey.get(key);
-            if ((existing != null && !existing.isDiscarded())
+            long byteCount = StoredBitsets.computeBytes(digitCount, version.getTileCount());
+            StoredItem existing = setsByKey.get(key);
+            if ((existing instanceof StoredBitsets bitsets
+                            && !bitsets.isDiscarded()
+                            && bitsets.digitCount >= digitCount)
                     || score == 0
-                    || !makeRoom(computeBytes(candidate), (double) score / computeBytes(candidate))) {
+                    || !makeRoom(byteCount, (double) score / byteCount)) {
                 return null;
             }
-            // If the set is discarded, its block must earn another one.
+            // If the set is discarded, its candidate must earn another one.
             addScore(key, -score, period);
-            StoredSet set = new StoredSet(heap, key, candidate, version, dictionaryEpoch);
-            set.score = score;
+            T set = constructor.apply(key);
+            set.score = score + (existing == null ? 0 : decayScore(existing.score, existing.scorePeriod, period));
             set.scorePeriod = period;
             return set;
         }
 
-        void publishSet(StoredSet set) {
-            addSet(set);
+        private void addCandidate(Candidate candidate, long score, int digitCount) {
+            double minDensity = Math.scalb(admissionDensity, (int) (admissionPeriod - period));
+            if (score > minDensity * StoredBitsets.computeBytes(digitCount, version.getTileCount())
+                    && candidates.size() < MAX_BUILDS_PER_PASS
+                    && candidates.stream().noneMatch(other -> other.computeHash() == candidate.computeHash())) {
+                candidates.add(candidate);
+            }
         }
 
-        private @Nullable StoredSet lookUpSet(Workspace workspace, TagBlocks blocks, int block, boolean isCount) {
+        private @Nullable StoredSet lookUpSet(Workspace workspace, TagBlocks blocks, int block, int maxCount) {
             workspace.cost += Costs.SEARCH;
-            StoredSet set = setsByKey.get(computeKey(blocks, block, isCount));
-            return set != null && set.isCount == isCount && blocks.hasTagIds(block, set.tagIds) ? set : null;
+            return setsByKey.get(computeKey(Block.computeHash(blocks, block, maxCount))) instanceof StoredSet set
+                            && (maxCount > 1 || set.digitCount == 1)
+                            && set.hasCounts(maxCount)
+                            && blocks.hasTagIds(block, set.tagIds)
+                    ? set
+                    : null;
         }
 
-        private void recordUse(StoredSet set, long savedCost) {
+        void recordUse(StoredItem set, long savedCost) {
             useCount.increment();
             if (savedCost > 0) {
                 set.score = decayScore(set.score, set.scorePeriod, period) + savedCost;
@@ -356,16 +538,18 @@ public final class StoredSets implements AutoCloseable {
             }
         }
 
-        private long computeBytes(Candidate candidate) {
-            return StoredSet.computeBytes(
-                    StoredSet.countDigits(candidate.blocks.getTagCount(candidate.block), candidate.isCount),
-                    version.getTileCount());
+        private long computeLogKey(TagBlocks family) {
+            return computeKey(family.getHash(0) + 2);
+        }
+
+        private long computeKey(Candidate candidate) {
+            return computeKey(candidate.computeHash());
         }
 
         /** A set of another range or replica with the same key differs in its row epoch. */
-        private long computeKey(TagBlocks blocks, int block, boolean isCount) {
+        private long computeKey(long hash) {
             long range = Long.rotateLeft(version.getInterval().firstId() * 0x9E3779B97F4A7C15L, 29);
-            return (blocks.getHash(block) + range + (isCount ? 1 : 0)) * 0xD6E8FEB86659FD93L;
+            return (hash + range) * 0xD6E8FEB86659FD93L;
         }
     }
 }

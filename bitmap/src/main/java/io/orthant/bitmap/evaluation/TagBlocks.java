@@ -68,6 +68,11 @@ final class TagBlocks {
         return blocks;
     }
 
+    /** The caller must not change the result. */
+    int[] getTagIds() {
+        return tagIds;
+    }
+
     int getTagId(int index) {
         return tagIds[index];
     }

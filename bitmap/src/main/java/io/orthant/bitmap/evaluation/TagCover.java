@@ -1,6 +1,7 @@
 package io.orthant.bitmap.evaluation;
 
 import io.orthant.bitmap.storage.RangeVersion;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Covers a block of tags with the largest stored sets within it, which it adds to a frame, and lists the other tags. From their costs
@@ -10,7 +11,8 @@ final class TagCover implements GroupFrame.TagIterator {
     private final StoredSets.Reader storedSets;
     private final RangeVersion version;
     private final TagBlocks blocks;
-    private final boolean isCount;
+    private final int maxCount;
+    private final @Nullable String family;
     private final boolean reportsBenefits;
 
     /** The indexes of the tags that no stored set covers. */
@@ -27,17 +29,22 @@ final class TagCover implements GroupFrame.TagIterator {
     private int listedCount;
     private int reportedCount;
 
-    /** @param isCount whether the frame needs to know how many of the tags have a row */
+    /**
+     * @param maxCount up to which the frame needs to know how many of the tags have a row
+     * @param family that of the tags, if a column of it could stand in for them but is not stored
+     */
     TagCover(
             GroupFrame frame,
             StoredSets.Reader storedSets,
             TagBlocks blocks,
             int rootBlock,
-            boolean isCount,
+            int maxCount,
+            @Nullable String family,
             boolean reportsBenefits) {
         this.storedSets = storedSets;
         this.blocks = blocks;
-        this.isCount = isCount;
+        this.maxCount = maxCount;
+        this.family = family;
         this.reportsBenefits = reportsBenefits && storedSets.measuresBenefits;
         version = frame.pass.version;
         openIndexes = new int[blocks.getTagCount(rootBlock)];
@@ -45,7 +52,7 @@ final class TagCover implements GroupFrame.TagIterator {
         costs = new long[blocks.getToIndex(rootBlock) + 1];
         int nextIndex = blocks.getFromIndex(rootBlock);
         for (int block = rootBlock; block < blocks.getNextSibling(rootBlock); ) {
-            Operand stored = storedSets.findSet(frame.pass.workspace, blocks, block, isCount, this.reportsBenefits);
+            Operand stored = storedSets.findSet(frame.pass.workspace, blocks, block, maxCount, this.reportsBenefits);
             if (stored == null) {
                 openBlocks[openBlockCount++] = block++;
             } else {
@@ -88,12 +95,15 @@ final class TagCover implements GroupFrame.TagIterator {
         for (int index = 0; index < openBlockCount; index++) {
             int block = openBlocks[index];
             long cost = costs[blocks.getToIndex(block)] - costs[blocks.getFromIndex(block)];
-            long storedCost = StoredSet.countDigits(blocks.getTagCount(block), isCount)
+            long storedCost = StoredSet.countDigits(blocks.getTagCount(block), maxCount)
                     * (version.getTileCount() * Costs.BITSET_TILE);
             if (cost > storedCost) {
-                storedSets.reportBenefit(new StoredSets.Candidate(blocks, block, isCount, cost - storedCost), cost);
+                storedSets.reportBenefit(new StoredSets.Block(blocks, block, maxCount, cost - storedCost), cost);
             }
         }
         openBlockCount = 0;
+        if (family != null) {
+            storedSets.reportFamilyCost(family, costs[costs.length - 1]);
+        }
     }
 }

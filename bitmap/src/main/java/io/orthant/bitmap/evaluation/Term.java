@@ -3,6 +3,7 @@ package io.orthant.bitmap.evaluation;
 import io.orthant.bitmap.expression.Expression;
 import io.orthant.bitmap.storage.TagKey;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A part of an expression in canonical form; see {@link TermCompiler}. Terms are immutable. Those with children hold their hash as
@@ -12,14 +13,30 @@ sealed interface Term {
     Group KNOWN_USERS = Group.of(1, List.of(TagKey.KNOWN_USERS), List.of(), List.of());
     Group EMPTY = Group.of(1, List.of(), List.of(), List.of());
 
-    /** The rows in at least {@code threshold} operands, or with {@link #PARITY} in an odd number. A matcher is one operand per tag. */
-    record Group(int hash, int threshold, List<TagKey> tags, List<Expression.TagMatcher> matchers, List<Term> subterms)
+    /**
+     * The rows in at least {@code threshold} operands, or with {@link #PARITY} in an odd number. A matcher is one operand per tag.
+     *
+     * @param family the {@link ColumnTags family} of all tags and matchers, or null if they have none in common
+     */
+    record Group(
+            int hash,
+            int threshold,
+            List<TagKey> tags,
+            List<Expression.TagMatcher> matchers,
+            List<Term> subterms,
+            @Nullable String family)
             implements Term {
         static final int PARITY = 0;
 
         static Group of(int threshold, List<TagKey> tags, List<Expression.TagMatcher> matchers, List<Term> subterms) {
             int hash = ((threshold * 31 + tags.hashCode()) * 31 + matchers.hashCode()) * 31 + subterms.hashCode();
-            return new Group(mixBits(hash), threshold, List.copyOf(tags), List.copyOf(matchers), List.copyOf(subterms));
+            return new Group(
+                    mixBits(hash),
+                    threshold,
+                    List.copyOf(tags),
+                    List.copyOf(matchers),
+                    List.copyOf(subterms),
+                    ColumnTags.findFamily(tags, matchers));
         }
 
         /** Returns whether a row in {@code count} operands is a member of a group with {@code threshold}. */

@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.BooleanSupplier;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
@@ -28,6 +29,10 @@ final class WarmUp {
     private static final int CHUNK_COUNT = 5;
 
     private static final int TAG_COUNT = 64;
+
+    /** Of the tags {@code a:0}, {@code a:1} and so on, of which nearly every user has one. */
+    private static final int VALUE_COUNT = 70;
+
     private static final int PLAN_COUNT = 96;
     private static final int OVERLAP_COUNT = 8;
 
@@ -38,29 +43,33 @@ final class WarmUp {
     private static final int ROUND_COUNT = 100;
 
     /** Too few for all sets, so that some are evicted. */
-    private static final int MAX_STORED_BYTES = 1 << 20;
+    private static final int MAX_STORED_BYTES = 2 << 20;
 
-    /** A {@code ?} stands for any tag, a {@code !} for a dense one, and a {@code #} for a tag range. */
+    /** A {@code ?} stands for any tag, a {@code !} for a dense one, a {@code #} for a tag range, and a {@code %} for values of the attribute. */
     private static final List<String> TEMPLATES = List.of(
             "? AND ? AND NOT ?",
             "(? OR ? OR ? OR ?) AND (? OR ? OR ?) AND NOT (? OR ?)",
             "? OR ? OR ? OR ? OR ? OR ? OR ? OR ?",
-            "ANY(t1*) OR ! OR ! OR ?",
+            "ANY(t:1*) OR ! OR ! OR ?",
             "(! OR ! OR ?) AND (! OR ! OR ?) AND NOT (! OR ? OR ?)",
             "NOT ?",
             "(? AND ?) OR (? XOR ?) OR AT_LEAST(2, ?, ?, ?)",
-            "? AND ANY(t6*, #)",
+            "? AND ANY(t:6*, #)",
             "ANY(#) AND ! AND (! OR ?) AND ANY(#) AND NOT ?",
             "! AND ! AND ! AND ! AND ANY(#) AND (! OR ! OR !)",
             "(! OR ?) AND AT_LEAST(3, #)",
-            "! AND ! AND AT_LEAST(6, #, !, t1*)",
+            "! AND ! AND AT_LEAST(6, #, !, t:1*)",
             "AT_LEAST(2, #)",
+            "ANY(%) AND ? AND NOT ?",
+            "ANY(%) AND ANY(#) AND NOT ANY(%)",
+            "ANY(%) AND AT_LEAST(2, #)",
+            "t:40 AND ANY(%)",
             "! AND ! AND ANY(s1*, ?, ?)");
 
     /** Those of the tags {@code v0}, {@code v1} and so on: a bitset of each common width, and a list. */
     private static final long[] VALUE_LIMITS = {100, 10_000, 1_000_000, 100};
 
-    private static final Pattern PLACEHOLDER = Pattern.compile("[?!#]");
+    private static final Pattern PLACEHOLDER = Pattern.compile("[?!#%]");
 
     private final SplittableRandom random = new SplittableRandom(1);
     private final RangeStore store;
@@ -81,11 +90,11 @@ final class WarmUp {
     private void runRounds(BooleanSupplier isCancelled) {
         loadTags();
         List<Plan> rarePlans = Stream.of(
-                        "(t1 AND SAMPLE(0, 10, salt)) OR (t30 AND NOT SAMPLE(0, 10, salt))",
-                        "t2 AND ANY(s*)",
-                        "v0 > 50 OR v1 > 50 OR v2 > 50 OR v3 > 50 OR (t40 AND v0 < 50)",
-                        "SUM(v0, v1, v3, t30) > 500",
-                        "AT_LEAST(5, s*, t4*)")
+                        "(t:1 AND SAMPLE(0, 10, salt)) OR (t:30 AND NOT SAMPLE(0, 10, salt))",
+                        "t:2 AND ANY(s*)",
+                        "v0 > 50 OR v1 > 50 OR v2 > 50 OR v3 > 50 OR (t:40 AND v0 < 50)",
+                        "SUM(v0, v1, v3, t:30) > 500",
+                        "AT_LEAST(5, s*, t:4*)")
                 .map(this::compileTemplate)
                 .toList();
         List<Plan> plans = List.of();
@@ -127,7 +136,7 @@ final class WarmUp {
         evaluator.select(plan, version, IdInterval.ALL, 100_000, Integer.MAX_VALUE);
     }
 
-    /** The tags {@code t0}, {@code t1} and so on range from full through dense and clustered to a single member. */
+    /** The tags {@code t:0}, {@code t:1} and so on range from full through dense and clustered to a single member. */
     private void loadTags() {
         UpdateBatch.Builder batch = new UpdateBatch.Builder();
         long userCount = (long) CHUNK_COUNT * Bitsets.BITS;
@@ -135,7 +144,12 @@ final class WarmUp {
             long cardinality = Math.max(1, userCount >> (index / 4));
             LongStream ids =
                     index % 9 == 0 ? LongStream.range(0, cardinality) : random.longs(cardinality, 0, userCount);
-            batch.append(UpdateBatch.Kind.ADD, "t" + index, IdSet.of(ids.toArray()));
+            batch.append(UpdateBatch.Kind.ADD, "t:" + index, IdSet.of(ids.toArray()));
+        }
+        for (int value = 0; value < VALUE_COUNT; value++) {
+            long[] ids = LongStream.iterate(value, id -> id < userCount, id -> id + VALUE_COUNT)
+                    .toArray();
+            batch.append(UpdateBatch.Kind.ADD, "a:" + value, IdSet.of(ids));
         }
         for (int index = 0; index < SPARSE_TAG_COUNT; index++) {
             long[] ids = random.longs(1L << random.nextInt(10), 0, userCount).toArray();
@@ -157,14 +171,22 @@ final class WarmUp {
         UpdateBatch.Builder batch = new UpdateBatch.Builder();
         batch.append(
                 UpdateBatch.Kind.ADD,
-                "t1",
+                "t:1",
                 IdSet.of(random.longs(round % 10 == 0 ? 1_000 : 20, 0, Bitsets.BITS)
                         .toArray()));
         for (int index = 0; index < 200; index++) {
             batch.append(
                     random.nextInt(4) == 0 ? UpdateBatch.Kind.REMOVE : UpdateBatch.Kind.ADD,
-                    "t" + random.nextInt(1 + random.nextInt(TAG_COUNT)),
+                    "t:" + random.nextInt(1 + random.nextInt(TAG_COUNT)),
                     IdSet.of(random.nextLong((long) (CHUNK_COUNT + round % 2) * Bitsets.BITS)));
+        }
+        for (int index = 0; index < 100; index++) {
+            long id = random.nextLong((long) CHUNK_COUNT * Bitsets.BITS);
+            // Each of the later rounds leaves a user with two values.
+            if (index > 0 || round < ROUND_COUNT / 2) {
+                batch.append(UpdateBatch.Kind.REMOVE, "a:" + id % VALUE_COUNT, IdSet.of(id));
+            }
+            batch.append(UpdateBatch.Kind.ADD, "a:" + (id + 1) % VALUE_COUNT, IdSet.of(id));
         }
         if (round >= ROUND_COUNT / 8) {
             batch.append(UpdateBatch.Kind.DELETE_USERS, UpdateBatch.NO_TAG, IdSet.of(random.nextLong(Bitsets.BITS)));
@@ -172,15 +194,25 @@ final class WarmUp {
         store.apply(batch.build());
     }
 
+    private String drawValues() {
+        int first = random.nextInt(VALUE_COUNT);
+        return random.nextBoolean()
+                ? "a:" + first + " TO a:" + (first + random.nextInt(2, 30))
+                : random.ints(random.nextInt(2, 10), 0, VALUE_COUNT)
+                        .mapToObj(value -> "a:" + value)
+                        .collect(Collectors.joining(", "));
+    }
+
     private Plan compileTemplate(String template) {
         return Plan.compile(ExpressionParser.parse(PLACEHOLDER
                 .matcher(template)
                 .replaceAll(match -> switch (match.group()) {
-                    case "?" -> "t" + random.nextInt(TAG_COUNT + 1);
-                    case "!" -> "t" + random.nextInt(TAG_COUNT / 3);
+                    case "?" -> "t:" + random.nextInt(TAG_COUNT + 1);
+                    case "!" -> "t:" + random.nextInt(TAG_COUNT / 3);
+                    case "%" -> drawValues();
                     default -> {
                         int first = random.nextInt(TAG_COUNT * 2 / 3);
-                        yield "t" + first + " TO t" + (first + random.nextInt(2, 20));
+                        yield "t:" + first + " TO t:" + (first + random.nextInt(2, 20));
                     }
                 })));
     }

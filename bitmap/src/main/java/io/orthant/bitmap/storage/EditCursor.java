@@ -13,10 +13,14 @@ public final class EditCursor {
     /** In reverse order. */
     private final long[] edits;
 
+    /** Likewise, or empty if the edits were not read in order. */
+    private final long[] numbers;
+
     private final int editCount;
     private int index;
 
-    EditCursor(long[] reversedEdits, int editCount) {
+    EditCursor(long[] reversedEdits, long[] reversedNumbers, int editCount) {
+        numbers = reversedNumbers;
         edits = reversedEdits;
         this.editCount = editCount;
         index = editCount;
@@ -42,6 +46,11 @@ public final class EditCursor {
     /** Returns to before the first edit. */
     public void rewind() {
         index = editCount;
+    }
+
+    /** Returns how many edits of the stream precede this one. The edits must have been {@link RangeVersion#readEditsInOrder read in order}. */
+    public long getNumber() {
+        return numbers[index];
     }
 
     public int getTagId() {

@@ -32,6 +32,7 @@ final class EditStream {
     /** Up to this many edits per selected tag, reading all edits is faster than following the links. */
     private static final int MAX_SCANNED_EDITS_PER_TAG = 2;
 
+    private static final long[] NO_NUMBERS = {};
     private static final AtomicLong LAST_ROW_EPOCH = new AtomicLong();
 
     private final NativeHeap heap;
@@ -86,11 +87,13 @@ final class EditStream {
     /**
      * Returns the edits of {@code tagIds} between two positions. Returns null if the stream lacks some edits between them, if {@code
      * from} is after {@code to}, or if more than {@code maxEditCount} match. {@code tagIds} may be unsorted and repeat IDs.
+     *
+     * @param isOrdered whether the edits of different tags come oldest first too, and with their numbers
      */
     @Nullable
-    EditCursor readEdits(EditPosition from, EditPosition to, int[] tagIds, int maxEditCount) {
+    EditCursor readEdits(EditPosition from, EditPosition to, int[] tagIds, int maxEditCount, boolean isOrdered) {
         if (from.equals(to)) {
-            return new EditCursor(new long[0], 0);
+            return new EditCursor(NO_NUMBERS, NO_NUMBERS, 0);
         }
         if (from.rowEpoch() != rowEpoch || to.rowEpoch() != rowEpoch || from.editCount() > to.editCount()) {
             return null;
@@ -106,7 +109,7 @@ final class EditStream {
                     to.editCount() - from.editCount() <= (long) MAX_SCANNED_EDITS_PER_TAG * sortedIds.length
                             ? scanEdits(from.editCount(), to.editCount(), sortedIds, matches)
                             : followLinks(from.editCount(), to.editCount(), sortedIds, matches);
-            return isComplete ? new EditCursor(matches.edits, matches.count) : null;
+            return isComplete ? copyEdits(matches, isOrdered) : null;
         }
     }
 
@@ -119,10 +122,25 @@ final class EditStream {
         bucketEnds = new long[0];
     }
 
+    private EditCursor copyEdits(Matches matches, boolean isOrdered) {
+        long[] numbers = matches.numbers;
+        if (isOrdered) {
+            long[] ascending = Arrays.copyOf(numbers, matches.count);
+            Arrays.sort(ascending);
+            numbers = new long[ascending.length];
+            Arrays.setAll(numbers, index -> ascending[ascending.length - 1 - index]);
+        }
+        long[] edits = matches.numbers;
+        for (int index = 0; index < matches.count; index++) {
+            edits[index] = Memory.getLong(getEditAddress(numbers[index]));
+        }
+        return new EditCursor(edits, isOrdered ? numbers : NO_NUMBERS, matches.count);
+    }
+
     private boolean scanEdits(long fromNumber, long toNumber, int[] sortedIds, Matches matches) {
         for (long number = toNumber - 1; number >= fromNumber; number--) {
             long edit = Memory.getLong(getEditAddress(number));
-            if (Arrays.binarySearch(sortedIds, EditCursor.decodeTagId(edit)) >= 0 && !matches.tryAdd(edit)) {
+            if (Arrays.binarySearch(sortedIds, EditCursor.decodeTagId(edit)) >= 0 && !matches.tryAdd(number)) {
                 return false;
             }
         }
@@ -138,7 +156,7 @@ final class EditStream {
             }
             for (long number = bucketEnds[getBucket(tagId)] - 1; number >= fromNumber; ) {
                 long edit = Memory.getLong(getEditAddress(number));
-                if (number < toNumber && EditCursor.decodeTagId(edit) == tagId && !matches.tryAdd(edit)) {
+                if (number < toNumber && EditCursor.decodeTagId(edit) == tagId && !matches.tryAdd(number)) {
                     return false;
                 }
                 int distance = Memory.getInt(getLinkAddress(number));
@@ -207,21 +225,21 @@ final class EditStream {
 
     private static final class Matches {
         private final int maxCount;
-        long[] edits = new long[16];
+        long[] numbers = new long[16];
         int count;
 
         Matches(int maxCount) {
             this.maxCount = maxCount;
         }
 
-        boolean tryAdd(long edit) {
+        boolean tryAdd(long number) {
             if (count == maxCount) {
                 return false;
             }
-            if (count == edits.length) {
-                edits = Arrays.copyOf(edits, 2 * count);
+            if (count == numbers.length) {
+                numbers = Arrays.copyOf(numbers, 2 * count);
             }
-            edits[count++] = edit;
+            numbers[count++] = number;
             return true;
         }
     }

@@ -93,7 +93,12 @@ public final class RangeVersion {
      * user appears only as a removal from the known users. An ID may have stood for another tag in an earlier epoch of the dictionary.
      */
     public @Nullable EditCursor readEditsSince(EditPosition from, int[] tagIds, int maxEditCount) {
-        return getContent().stream.readEdits(from, content.editPosition, tagIds, maxEditCount);
+        return getContent().stream.readEdits(from, content.editPosition, tagIds, maxEditCount, false);
+    }
+
+    /** Like {@link #readEditsSince}, in the order of the stream. */
+    public @Nullable EditCursor readEditsInOrder(EditPosition from, int[] tagIds, int maxEditCount) {
+        return getContent().stream.readEdits(from, content.editPosition, tagIds, maxEditCount, true);
     }
 
     public IdInterval getInterval() {

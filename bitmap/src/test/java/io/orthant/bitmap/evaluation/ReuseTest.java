@@ -16,11 +16,14 @@ import io.orthant.bitmap.storage.Stores;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalLong;
 import java.util.SplittableRandom;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
@@ -31,6 +34,13 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Compares counts through stored sets, and counts that are updated from edits, with those of the evaluator without reuse. */
 class ReuseTest {
     private static final int TAG_COUNT = 24;
+
+    /** The tags {@code a:0} and so on have each user once, and a few twice. They are more than a column holds. */
+    private static final int VALUE_COUNT = 70;
+
+    /** Likewise {@code b:0} and so on, which need only three digits. */
+    private static final int SMALL_VALUE_COUNT = 7;
+
     private static final int INITIAL_USER_COUNT = 100_000;
 
     private record EarlierCounts(EditPosition position, int dictionaryEpoch, long[] counts) {}
@@ -115,16 +125,16 @@ class ReuseTest {
     void buildsANewWindowFromTheBlocksOfOthers() {
         loadTags();
         for (int round = 0; round < 30; round++) {
-            count("ANY(d0 TO d17)");
-            count("ANY(d7 TO d23)");
-            count("ANY(d" + random.nextInt(1, 8) + " TO d" + random.nextInt(16, 23) + ")");
+            count("ANY(d:0 TO d:17)");
+            count("ANY(d:7 TO d:23)");
+            count("ANY(d:" + random.nextInt(1, 8) + " TO d:" + random.nextInt(16, 23) + ")");
         }
         long buildCount = storedSets.getBuildCount();
         SlicedEvaluation<long[]> plain = Evaluator.startCounts(
-                List.of(compile("ANY(d8 TO d16)")), stores.getFirst().getVersion(), IdInterval.ALL);
+                List.of(compile("ANY(d:8 TO d:16)")), stores.getFirst().getVersion(), IdInterval.ALL);
         plain.finish();
 
-        SlicedEvaluation<long[]> reusing = count("ANY(d8 TO d16)");
+        SlicedEvaluation<long[]> reusing = count("ANY(d:8 TO d:16)");
 
         assertThat(reusing.getResult()).isEqualTo(plain.getResult());
         assertThat(reusing.getCostNanos()).isLessThan(plain.getCostNanos() * 2 / 3);
@@ -134,15 +144,15 @@ class ReuseTest {
     @Test
     void storesNothingForOneCountAndFreesItsMemoryAtALowerLimit() {
         loadTags();
-        count("ANY(d*)");
+        count("ANY(d:*)");
         assertThat(storedSets.getBuildCount()).isZero();
         for (int round = 0; round < 20; round++) {
-            count("ANY(d*)");
+            count("ANY(d:*)");
         }
         assertThat(storedSets.getByteCount()).isPositive();
 
         maxStoredBytes = 0;
-        count("ANY(d*)");
+        count("ANY(d:*)");
 
         assertThat(storedSets.getByteCount()).isZero();
     }
@@ -152,14 +162,14 @@ class ReuseTest {
         loadTags();
         maxStoredBytes = 2 * StoredSet.computeBytes(1, 2) + 1_000;
         for (int round = 0; round < 200; round++) {
-            count("d1 OR d2 OR d" + (3 + round % 12));
+            count("d:1 OR d:2 OR d:" + (3 + round % 12));
             if (round >= 100) {
-                count("d0 OR d1 OR d2 OR d3 OR d4 OR d6 OR d7");
+                count("d:0 OR d:1 OR d:2 OR d:3 OR d:4 OR d:6 OR d:7");
             }
         }
         long useCount = storedSets.getUseCount();
 
-        count("d0 OR d1 OR d2 OR d3 OR d4 OR d6 OR d7");
+        count("d:0 OR d:1 OR d:2 OR d:3 OR d:4 OR d:6 OR d:7");
 
         assertThat(storedSets.getUseCount()).isEqualTo(useCount + 1);
         assertThat(storedSets.getBuildCount()).isLessThan(10);
@@ -167,27 +177,33 @@ class ReuseTest {
 
     /** The edits of the newest tag are too many to probe, but few of them change the window. */
     @ParameterizedTest
-    @ValueSource(strings = {"ANY(d*) AND NOT d1", "AT_LEAST(9, d*) AND NOT d1", "NOT AT_LEAST(2, d1 TO d23)"})
-    void updatesTheCountOfAStoredWindowFromItsOwnChanges(String expression) {
+    @ValueSource(strings = {"ANY(d:*) AND NOT d:1", "AT_LEAST(9, d:*) AND NOT d:1", "NOT AT_LEAST(2, d:1 TO d:23)"})
+    void updatesTheCountOfAWindowFromItsOwnChanges(String expression) {
         loadTags();
         RangeStore store = stores.getFirst();
         Stores.apply(
-                store, Kind.ADD, "d3", random.longs(3 * userCount, 0, userCount).toArray());
+                store,
+                Kind.ADD,
+                "d:3",
+                random.longs(3 * userCount, 0, userCount).toArray());
         Stores.apply(
-                store, Kind.ADD, "d4", random.longs(3 * userCount, 0, userCount).toArray());
+                store,
+                Kind.ADD,
+                "d:4",
+                random.longs(3 * userCount, 0, userCount).toArray());
         int updatedCount = 0;
         for (int round = 0; round < 30; round++) {
             long earlierCount = count(expression).getResult()[0];
             if (round % 10 == 9) {
-                // The set never has this position, so its log cannot tell the changes since.
+                // No count has used the log at this position.
                 LongStream.range(0, 100)
-                        .forEach(_ -> Stores.apply(store, Kind.REMOVE, "d3", random.nextLong(userCount)));
+                        .forEach(_ -> Stores.apply(store, Kind.REMOVE, "d:3", random.nextLong(userCount)));
                 earlierCount = Stores.count(store.getVersion(), expression);
             }
             EditPosition since = store.getVersion().getEditPosition();
-            for (int index = 0; index < 300; index++) {
+            for (int index = 0; index < 400; index++) {
                 Kind kind = index % 10 == 0 ? Kind.REMOVE : Kind.ADD;
-                Stores.apply(store, kind, kind == Kind.ADD ? "d22" : "d4", random.nextLong(userCount));
+                Stores.apply(store, kind, kind == Kind.ADD ? "d:22" : "d:4", random.nextLong(userCount));
                 if (index == 150) {
                     count(expression);
                 }
@@ -196,15 +212,96 @@ class ReuseTest {
             assertThat(Evaluator.computeCountChange(plan, store.getVersion(), since, null, MemoryAccount.UNLIMITED))
                     .isEmpty();
 
-            OptionalLong change =
-                    Evaluator.computeCountChange(plan, store.getVersion(), since, storedSets, MemoryAccount.UNLIMITED);
-
-            if (change.isPresent()) {
-                assertThat(earlierCount + change.getAsLong()).isEqualTo(Stores.count(store.getVersion(), expression));
-                updatedCount++;
+            // A log pays only if several audiences read it.
+            long expected = Stores.count(store.getVersion(), expression);
+            for (int audience = 0; audience < 30; audience++) {
+                OptionalLong change = Evaluator.computeCountChange(
+                        compile(expression), store.getVersion(), since, storedSets, MemoryAccount.UNLIMITED);
+                if (change.isPresent()) {
+                    assertThat(earlierCount + change.getAsLong()).isEqualTo(expected);
+                    updatedCount++;
+                }
             }
         }
-        assertThat(updatedCount).isGreaterThan(20);
+        assertThat(updatedCount).isGreaterThan(25 * 30);
+    }
+
+    /** The history of a row has three words, and the log wraps around many times. */
+    @Test
+    void updatesWindowsOfManyDaysThroughARollover() {
+        RangeStore store = stores.getFirst();
+        for (int day = 0; day < 150; day++) {
+            Stores.apply(
+                    store, Kind.ADD, "day:" + day, random.longs(40, 0, 2_000).toArray());
+        }
+        List<Plan> plans = Stream.of("ANY(day:140 TO day:160)", "AT_LEAST(2, day:60 TO day:160)", "AT_LEAST(4, day:*)")
+                .map(ReuseTest::compile)
+                .toList();
+        List<EarlierCounts> history = new ArrayList<>();
+        for (int step = 0; step < 200; step++) {
+            int today = 149 + step / 50;
+            if (step % 50 == 10) {
+                Stores.apply(store, Kind.DROP, "day:" + (today - 149));
+            }
+            Stores.apply(
+                    store, Kind.ADD, "day:" + today, random.longs(40, 0, 2_000).toArray());
+            Stores.apply(
+                    store,
+                    Kind.REMOVE,
+                    "day:" + random.nextInt(100, today + 1),
+                    random.longs(40, 0, 2_000).toArray());
+            RangeVersion version = store.getVersion();
+            long[] expected =
+                    Evaluator.startCounts(plans, version, IdInterval.ALL).finish();
+            for (int age : new int[] {1, 3, 30}) {
+                if (age <= step) {
+                    checkChanges(plans, version, history.get(step - age), expected);
+                }
+            }
+            history.add(new EarlierCounts(
+                    version.getEditPosition(), heap.getTagDictionary().getEpoch(), expected));
+        }
+        assertThat(storedSets.getUseCount()).as("uses of the log").isGreaterThan(500);
+    }
+
+    @Test
+    void countsAnyBandOfAnAttributeFromOneColumnUntilManyUsersHaveSeveralValues() {
+        loadTags();
+        for (int round = 0; round < 100; round++) {
+            count("ANY(" + drawValues("a:") + ")");
+        }
+        String expression = "ANY(a:3 TO a:29)";
+        long useCount = storedSets.getUseCount();
+        assertThat(count(expression).getCostNanos()).isLessThan(5_000);
+        assertThat(storedSets.getUseCount()).isEqualTo(useCount + 1);
+
+        for (int round = 0; round < 10; round++) {
+            Stores.apply(
+                    stores.getFirst(),
+                    Kind.ADD,
+                    "a:" + (2 + round),
+                    random.longs(200, 0, userCount).toArray());
+            assertThat(count(expression).getResult())
+                    .containsExactly(Stores.count(stores.getFirst().getVersion(), expression));
+        }
+        assertThat(count("ANY(a:5 TO a:37)").getCostNanos()).isGreaterThan(5_000);
+    }
+
+    /** A set with two digits serves the thresholds up to 3, and one with more replaces it. */
+    @Test
+    void storesOnlyTheDigitsThatItsThresholdsNeed() {
+        loadTags();
+        for (int threshold : new int[] {3, 4}) {
+            String expression = "AT_LEAST(" + threshold + ", d:*)";
+            for (int round = 0; round < 30; round++) {
+                assertThat(count(expression).getResult())
+                        .containsExactly(Stores.count(stores.getFirst().getVersion(), expression));
+            }
+            long useCount = storedSets.getUseCount();
+            count("AT_LEAST(2, d:*)");
+            count(expression);
+            assertThat(storedSets.getUseCount()).isEqualTo(useCount + 2);
+        }
     }
 
     private SlicedEvaluation<long[]> count(String expression) {
@@ -256,16 +353,37 @@ class ReuseTest {
         for (int index = 0; index < TAG_COUNT; index++) {
             long[] users =
                     random.longs(index % 3 == 2 ? 600 : 9_000, 0, userCount).toArray();
-            Stores.apply(stores.getFirst(), Kind.ADD, "d" + index, users);
+            Stores.apply(stores.getFirst(), Kind.ADD, "d:" + index, users);
         }
+        loadAttribute("a:", VALUE_COUNT);
+        loadAttribute("b:", SMALL_VALUE_COUNT);
+    }
+
+    private void loadAttribute(String prefix, int valueCount) {
+        Map<String, List<Long>> usersByTag = LongStream.concat(
+                        LongStream.range(0, userCount), random.longs(100, 0, userCount))
+                .boxed()
+                .collect(Collectors.groupingBy(
+                        _ -> prefix + random.nextInt(1 + random.nextInt(valueCount)),
+                        TreeMap::new,
+                        Collectors.toList()));
+        usersByTag.forEach((tag, users) -> Stores.apply(
+                stores.getFirst(),
+                Kind.ADD,
+                tag,
+                users.stream().mapToLong(Long::longValue).toArray()));
     }
 
     private void changeStore(RangeStore store) throws IOException {
         IdInterval interval = store.getVersion().getInterval();
         switch (random.nextInt(60)) {
-            case 0, 1 -> Stores.apply(store, Kind.DROP, drawTag());
-            case 2 -> Stores.apply(store, Kind.CLEAR, drawTag());
-            case 3, 4 -> store.saveTag(drawTag(), compile(drawTag() + " AND NOT " + drawTag()));
+            case 0, 1 -> Stores.apply(store, Kind.DROP, drawAnyTag());
+            case 2 -> Stores.apply(store, Kind.CLEAR, drawAnyTag());
+            case 3 -> store.saveTag(drawTag(), compile(drawTag() + " AND NOT " + drawTag()));
+            case 4 -> {
+                String tag = drawAnyTag();
+                store.saveTag(tag, compile(tag + " AND NOT " + drawTag()));
+            }
             case 5, 6, 7, 8 -> Stores.apply(store, Kind.DELETE_USERS, UpdateBatch.NO_TAG, drawUsers(interval, 30));
             case 9, 10 -> Stores.apply(store, Kind.ADD, drawTag(), drawUsers(interval, 8_000));
             case 11 -> {
@@ -294,7 +412,7 @@ class ReuseTest {
 
     /** Drops enough tags for a new epoch of the dictionary, in which new names get their IDs. */
     private void reuseTagIds(RangeStore store) {
-        String droppedTag = drawTag();
+        String droppedTag = drawAnyTag();
         stores.forEach(each -> Stores.apply(each, Kind.DROP, droppedTag));
         for (Kind kind : List.of(Kind.ADD, Kind.DROP)) {
             UpdateBatch.Builder batch = new UpdateBatch.Builder();
@@ -323,7 +441,11 @@ class ReuseTest {
         for (int index = 0; index < editCount && users.length > 0; index++) {
             long user =
                     random.nextBoolean() ? users[random.nextInt(users.length)] : interval.firstId() + random.nextInt(4);
-            batch.append(random.nextInt(5) < 2 ? Kind.ADD : Kind.REMOVE, drawTag(), IdSet.of(user));
+            batch.append(random.nextInt(5) < 2 ? Kind.ADD : Kind.REMOVE, drawAnyTag(), IdSet.of(user));
+        }
+        for (long user : users) {
+            String prefix = random.nextBoolean() ? "a:" : "b:";
+            batch.appendAssignment(prefix, random.nextInt(8) == 0 ? null : drawValue(prefix), IdSet.of(user));
         }
         store.apply(batch.build());
     }
@@ -337,7 +459,26 @@ class ReuseTest {
 
     /** The last few tags do not exist at first. */
     private String drawTag() {
-        return "d" + random.nextInt(TAG_COUNT + 3);
+        return "d:" + random.nextInt(TAG_COUNT + 3);
+    }
+
+    private String drawAnyTag() {
+        return random.nextInt(3) > 0 ? drawTag() : drawValue(random.nextBoolean() ? "a:" : "b:");
+    }
+
+    /** The last two values do not exist at first. */
+    private String drawValue(String prefix) {
+        return prefix + random.nextInt(2 + (prefix.equals("a:") ? VALUE_COUNT : SMALL_VALUE_COUNT));
+    }
+
+    private String drawValues(String prefix) {
+        if (random.nextBoolean()) {
+            return Stream.generate(() -> drawValue(prefix))
+                    .limit(random.nextInt(2, 14))
+                    .collect(Collectors.joining(", "));
+        }
+        int first = random.nextInt(prefix.equals("a:") ? VALUE_COUNT : SMALL_VALUE_COUNT);
+        return prefix + first + " TO " + prefix + (first + random.nextInt(1, 30));
     }
 
     private Plan drawPlan() {
@@ -348,11 +489,16 @@ class ReuseTest {
 
     private String drawFactor() {
         int first = random.nextInt(TAG_COUNT - 4);
-        String window = "d" + first + " TO d" + (first + random.nextInt(2, 12));
-        return switch (random.nextInt(12)) {
+        String window = "d:" + first + " TO d:" + (first + random.nextInt(2, 12));
+        return switch (random.nextInt(18)) {
+            case 12, 13 -> "ANY(" + drawValues("a:") + ")";
+            case 14 -> "ANY(" + drawValues("b:") + ")";
+            case 15 -> "NOT ANY(" + drawValues("a:") + ", " + drawValues("a:") + ")";
+            case 16 -> "AT_LEAST(" + random.nextInt(1, 3) + ", a:*)";
+            case 17 -> "(NOT AT_LEAST(2, b:*) XOR ANY(" + drawValues("b:") + "))";
             case 0, 1, 2 -> "ANY(" + window + ")";
             case 3, 4 -> "AT_LEAST(" + random.nextInt(2, 5) + ", " + window + ")";
-            case 5 -> "AT_LEAST(" + random.nextInt(1, 6) + ", d*)";
+            case 5 -> "AT_LEAST(" + random.nextInt(1, 6) + ", d:*)";
             case 6 -> "AT_LEAST(2, " + window + ", " + drawTag() + ", NOT " + drawTag() + ")";
             case 7 -> "NOT ANY(" + window + ")";
             case 8 -> "(" + drawTag() + " OR " + drawTag() + " OR " + drawTag() + ")";

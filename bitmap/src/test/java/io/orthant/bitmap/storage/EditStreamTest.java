@@ -38,7 +38,7 @@ class EditStreamTest {
                     .map(_ -> createTagId(random))
                     .toArray();
 
-            EditCursor cursor = stream.readEdits(from, to, tagIds, Integer.MAX_VALUE);
+            EditCursor cursor = stream.readEdits(from, to, tagIds, Integer.MAX_VALUE, false);
 
             if (cursor == null) {
                 assertThat(history.size() - from.editCount()).isGreaterThan(maxEditCount);
@@ -59,12 +59,12 @@ class EditStreamTest {
         EditPosition start = stream.getPosition();
         appendEdits(new SplittableRandom(4), 2_000, 100, Long.MAX_VALUE);
         appendEdits(new SplittableRandom(5), 1, 100 + EditStream.RETENTION_SECONDS, Long.MAX_VALUE);
-        assertThat(stream.readEdits(start, stream.getPosition(), new int[] {1}, 2_000))
+        assertThat(stream.readEdits(start, stream.getPosition(), new int[] {1}, 2_000, false))
                 .isNotNull();
 
         appendEdits(new SplittableRandom(6), 1, 101 + EditStream.RETENTION_SECONDS, Long.MAX_VALUE);
 
-        assertThat(stream.readEdits(start, stream.getPosition(), new int[] {1}, 2_000))
+        assertThat(stream.readEdits(start, stream.getPosition(), new int[] {1}, 2_000, false))
                 .isNull();
     }
 
@@ -75,10 +75,10 @@ class EditStreamTest {
         EditPosition end = stream.getPosition();
         int[] tagIds = {7};
 
-        assertThat(stream.readEdits(start, end, tagIds, 10)).isNotNull();
-        assertThat(stream.readEdits(start, end, tagIds, 9)).isNull();
-        assertThat(stream.readEdits(end, start, tagIds, 10)).isNull();
-        assertThat(stream.readEdits(new EditStream(heap).getPosition(), end, tagIds, 10))
+        assertThat(stream.readEdits(start, end, tagIds, 10, false)).isNotNull();
+        assertThat(stream.readEdits(start, end, tagIds, 9, false)).isNull();
+        assertThat(stream.readEdits(end, start, tagIds, 10, false)).isNull();
+        assertThat(stream.readEdits(new EditStream(heap).getPosition(), end, tagIds, 10, false))
                 .isNull();
     }
 

@@ -1,0 +1,67 @@
+package io.orthant.bitmap.evaluation;
+
+import io.orthant.bitmap.kernel.BitCodes;
+
+/** The union of some tags of a {@link Column}. A scan reads the digits once per interval of codes, and once per few other codes. */
+final class ColumnNode extends Node {
+    /** One scan of one tile. Its digits are usually in the CPU cache, since most plans of a pass read them. */
+    static final long SCAN_TILE_COST = 600;
+
+    private final Column column;
+    private final long codeSet;
+
+    /** The codes that lie in intervals of at least three. */
+    private final long intervalCodeSet;
+
+    ColumnNode(Pass pass, Column column, long codeSet) {
+        super(pass);
+        this.column = column;
+        this.codeSet = codeSet;
+        long middleCodeSet = codeSet & codeSet << 1 & codeSet >>> 1;
+        intervalCodeSet = Long.bitCount(codeSet) <= BitCodes.CODES_PER_SCAN && !isInterval(codeSet)
+                ? 0
+                : middleCodeSet | middleCodeSet << 1 | middleCodeSet >>> 1;
+        int scanCount = Long.bitCount(intervalCodeSet & ~(intervalCodeSet << 1))
+                + Math.ceilDiv(Long.bitCount(codeSet & ~intervalCodeSet), BitCodes.CODES_PER_SCAN);
+        scanCost = scanCount * SCAN_TILE_COST * pass.getTileCount();
+        probeCost = 2 * Costs.BITSET_PROBE;
+        long rowCount = 0;
+        for (long rest = codeSet; rest != 0; rest &= rest - 1) {
+            rowCount += column.rowCounts()[Long.numberOfTrailingZeros(rest)];
+        }
+        cardinality = Math.max(1, rowCount * pass.getTileCount() / pass.version.getTileCount());
+        operandCount = scanCount * column.codes().digitCount();
+    }
+
+    @Override
+    void writeSpan(long target, int fromTile, int toTile, Candidates candidates) {
+        BitCodes codes = column.codes().skipTiles(fromTile);
+        boolean isWritten = false;
+        for (long rest = intervalCodeSet; rest != 0; isWritten = true) {
+            long interval = rest & ~(rest + Long.lowestOneBit(rest));
+            int first = Long.numberOfTrailingZeros(interval);
+            codes.selectInterval(target, isWritten, toTile - fromTile, first, first + Long.bitCount(interval) - 1);
+            rest ^= interval;
+        }
+        for (long rest = codeSet & ~intervalCodeSet; rest != 0; isWritten = true) {
+            long lowest = Long.expand((1L << BitCodes.CODES_PER_SCAN) - 1, rest);
+            codes.selectCodes(target, isWritten, toTile - fromTile, lowest);
+            rest ^= lowest;
+        }
+        column.setSharedRows(target, fromTile, toTile, codeSet);
+        workspace.cost += scanCost * (toTile - fromTile) / pass.getTileCount();
+    }
+
+    @Override
+    void markRows(long rows, long marks, int rowCount, int fromTile, int toTile) {
+        column.markRows(rows, marks, rowCount, codeSet);
+        workspace.cost += rowCount * probeCost;
+    }
+
+    @Override
+    void prepareOwnScans() {}
+
+    private static boolean isInterval(long codeSet) {
+        return (codeSet & (codeSet + Long.lowestOneBit(codeSet))) == 0;
+    }
+}
