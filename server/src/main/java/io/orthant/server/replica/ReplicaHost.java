@@ -1,16 +1,5 @@
 package io.orthant.server.replica;
 
-import io.orthant.bitmap.IdInterval;
-import io.orthant.bitmap.segment.CorruptSegmentException;
-import io.orthant.bitmap.segment.SegmentFile;
-import io.orthant.bitmap.storage.RangeStore;
-import io.orthant.raft.Configuration;
-import io.orthant.raft.HardState;
-import io.orthant.raft.Leader;
-import io.orthant.raft.Member;
-import io.orthant.raft.RaftLog;
-import io.orthant.raft.RaftMessage;
-import io.orthant.raft.RaftNode;
 import io.orthant.server.replica.group.ApplyQueue;
 import io.orthant.server.replica.group.RaftChannel;
 import io.orthant.server.replica.group.Replica;
@@ -23,7 +12,6 @@ import io.orthant.server.replica.maintenance.Evictor;
 import io.orthant.server.replica.maintenance.IntegrityChecker;
 import io.orthant.server.replica.protocol.ReplicaMessages.CommittedHistory;
 import io.orthant.server.replica.protocol.ReplicaMessages.ConversionReport;
-import io.orthant.server.replica.protocol.ReplicaMessages.Envelope;
 import io.orthant.server.replica.protocol.ReplicaMessages.LimitReport;
 import io.orthant.server.replica.protocol.ReplicaMessages.RaftFrame;
 import io.orthant.server.replica.protocol.ReplicaMessages.ReplicaMissing;
@@ -31,7 +19,6 @@ import io.orthant.server.replica.protocol.ReplicaMessages.ReplicaRemoved;
 import io.orthant.server.replica.protocol.ReplicaMessages.TagClaimRequest;
 import io.orthant.server.replica.protocol.ReplicaMessages.VoterReport;
 import io.orthant.server.replica.range.LocalReplica;
-import io.orthant.server.replica.range.LogRecords.ReplicaImage;
 import io.orthant.server.replica.range.NodeHealth;
 import io.orthant.server.replica.range.RangeDescriptor;
 import io.orthant.server.replica.range.RangeImage;
@@ -46,7 +33,6 @@ import io.orthant.server.replica.store.NodeStore;
 import io.orthant.server.replica.store.SegmentFiles;
 import io.orthant.server.replica.store.StoreLoader;
 import io.orthant.server.replica.store.StoredNode;
-import io.orthant.server.replica.store.StoredReplica;
 import io.orthant.server.replica.voters.DegradedNodeHandler;
 import io.orthant.server.replica.voters.SilentVoterHandler;
 import io.orthant.server.replica.voters.VoterReporter;
@@ -57,25 +43,15 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
-import java.util.Map;
-import java.util.NavigableMap;
 import java.util.Objects;
-import java.util.TreeMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
-/**
- * Starts, drives, creates and deletes the replicas of a node. A replica comes into being in three ways only: the founding
- * of the cluster, a split of a local replica, or a snapshot. A Raft message never creates one.
- */
+/** Assembles the services of a node's replicas, starts them, and drives their ticks and flushes. {@link ReplicaTable} creates and deletes them. */
 public final class ReplicaHost implements ReplicaRegistry {
-    private static final Logger LOGGER = LoggerFactory.getLogger(ReplicaHost.class);
-
     /** Far above the fsync of a busy disk, and within the 2 s for which writes may stall. */
     private static final long DISK_STALL_NANOS = TimeUnit.SECONDS.toNanos(1);
 
@@ -91,7 +67,7 @@ public final class ReplicaHost implements ReplicaRegistry {
     private final Checkpointer checkpointer;
     private final ApplyQueue applyQueue;
     private final SnapshotSender snapshotSender;
-    private final SnapshotReceiver snapshotReceiver;
+    private final EnvelopeRouter router;
     private final IntegrityChecker integrityChecker;
     private final RemovalChecker removalChecker;
     private final ReplicaRecovery recovery;
@@ -99,7 +75,8 @@ public final class ReplicaHost implements ReplicaRegistry {
     private final VoterReporter voterReporter;
     private final SilentVoterHandler silentVoterHandler;
     private final DegradedNodeHandler degradedNodeHandler;
-    private final NavigableMap<Long, Replica> replicas = new TreeMap<>();
+    private final ReplicaTable table = new ReplicaTable(this);
+    private final Collection<Replica> replicas = table.getReplicas();
     private final List<Consumer<LocalReplica>> changeListeners = new ArrayList<>();
     private final List<Runnable> handlerRegistrations = new ArrayList<>();
     private final List<Runnable> tickTasks = new ArrayList<>();
@@ -122,20 +99,20 @@ public final class ReplicaHost implements ReplicaRegistry {
         this.transport = transport;
         startProgress = new StartProgress(this);
         memory = new MemoryBudget(environment.memory(), environment.nativeHeap().getTagDictionary());
-        segmentFiles = new SegmentFiles(environment, this::discardReplicasUsing);
+        segmentFiles = new SegmentFiles(environment, table::discardReplicasUsing);
         checkpointer = new Checkpointer(this, environment, memory);
         var _ = new Evictor(this, checkpointer::requestCheckpoint);
         var _ = new Defragmenter(this);
         applyQueue = new ApplyQueue(environment.workers(), environment.loop());
         snapshotSender = new SnapshotSender(this, segmentFiles, checkpointer);
-        snapshotReceiver = new SnapshotReceiver(this, environment);
+        router = new EnvelopeRouter(this, table, snapshotSender, new SnapshotReceiver(this, environment));
         integrityChecker = new IntegrityChecker(this, environment);
         recovery = new ReplicaRecovery(this, checkpointer, segmentFiles);
         removalChecker = new RemovalChecker(this);
-        witnessNotifier = new WitnessNotifier(this, replicas.values(), () -> clusterNodeIds.get());
+        witnessNotifier = new WitnessNotifier(this, replicas, () -> clusterNodeIds.get());
         voterReporter = new VoterReporter(this, () -> clusterNodeIds.get());
         degradedNodeHandler = new DegradedNodeHandler(this);
-        silentVoterHandler = new SilentVoterHandler(this, replicas.values());
+        silentVoterHandler = new SilentVoterHandler(this, replicas);
     }
 
     /** Supplies the sorted IDs from which witnesses outside the replica groups are chosen. Must precede {@link #start}. */
@@ -182,13 +159,13 @@ public final class ReplicaHost implements ReplicaRegistry {
                 channel.handleFrame(nodeId, frame);
             }
         });
-        registerHandler(ReplicaMissing.class, this::handleMissingReplica);
+        registerHandler(ReplicaMissing.class, router::handleMissingReplica);
         registerHandler(LimitReport.class, memory.getLimitExchange()::handleReport);
         registerHandler(
                 TagClaimRequest.class, (nodeId, _) -> memory.getLimitExchange().handleTagClaimRequest(nodeId));
         handlerRegistrations.forEach(Runnable::run);
         transport.register(VoterReport.class, voterReporter::handleReport);
-        transport.addDisconnectListener(this::handleDisconnect);
+        transport.addDisconnectListener(router::handleDisconnect);
         ConversionBarrier barrier =
                 new ConversionBarrier(environment, transport, routedRanges, () -> !replicas.isEmpty());
         transport.register(ConversionReport.class, barrier::handleReport);
@@ -202,22 +179,17 @@ public final class ReplicaHost implements ReplicaRegistry {
 
     @Override
     public Collection<Replica> getReplicas() {
-        return isStarted ? replicas.values() : List.of();
+        return isStarted ? replicas : List.of();
     }
 
     @Override
     public @Nullable Replica findReplica(long rangeId) {
-        return isStarted ? replicas.get(rangeId) : null;
+        return isStarted ? table.findReplica(rangeId) : null;
     }
 
     @Override
     public @Nullable Replica findReplicaContaining(long userId) {
-        Map.Entry<Long, Replica> floor = replicas.floorEntry(RangeDescriptor.toRangeId(userId));
-        return isStarted
-                        && floor != null
-                        && floor.getValue().getDescriptor().interval().contains(userId)
-                ? floor.getValue()
-                : null;
+        return isStarted ? table.findReplicaContaining(userId) : null;
     }
 
     @Override
@@ -231,23 +203,7 @@ public final class ReplicaHost implements ReplicaRegistry {
             startTasks.add(() -> foundCluster(onDurable));
             return;
         }
-        Configuration configuration =
-                Configuration.ofFounder(environment.nodeId(), getStore().getIdentity());
-        for (IdInterval interval : List.of(RangeDescriptor.SYSTEM_INTERVAL, IdInterval.ALL)) {
-            RangeImage image = RangeImage.createEmpty(new RangeDescriptor(interval, configuration));
-            long rangeId = image.descriptor().getRangeId();
-            if (replicas.containsKey(rangeId) || getStore().hasTombstone(rangeId)) {
-                throw new IllegalStateException("node " + environment.nodeId() + " already has range " + rangeId);
-            }
-            Replica replica = createReplica(
-                    1,
-                    new RangeState(image, RangeStore.create(environment.nativeHeap(), image.getStoreInterval())),
-                    0,
-                    getStore().getIdentity().storeId());
-            replica.getPersistence().writeImage(image, List.of());
-            replica.getRaft().campaign();
-        }
-        getStore().writeNodeImage(onDurable);
+        table.foundCluster(onDurable);
     }
 
     @Override
@@ -264,7 +220,7 @@ public final class ReplicaHost implements ReplicaRegistry {
 
     @Override
     public void deleteRemovedReplica(Replica replica) {
-        deleteReplica(replica, false);
+        table.deleteReplica(replica, false);
     }
 
     @Override
@@ -354,78 +310,17 @@ public final class ReplicaHost implements ReplicaRegistry {
 
     @Override
     public boolean hasHostedRightHalf(RangeDescriptor descriptor) {
-        long rangeId = descriptor.getRangeId();
-        if (rangeId == RangeDescriptor.SYSTEM_RANGE_ID) {
-            return false;
-        }
-        long lastRangeId = RangeDescriptor.toRangeId(descriptor.interval().lastId());
-        return !replicas.subMap(rangeId, false, lastRangeId, true).isEmpty()
-                || getStore().hasTombstoneBetween(rangeId, lastRangeId);
+        return table.hasHostedRightHalf(descriptor);
     }
 
     @Override
     public void createRightHalf(Replica parent, RangeState state) {
-        RangeImage image = state.createImage();
-        long rangeId = image.descriptor().getRangeId();
-        if (replicas.containsKey(rangeId) || getStore().hasTombstone(rangeId)) {
-            state.getStore().close();
-            return;
-        }
-        RaftNode parentRaft = parent.getRaft();
-        Replica replica = createReplica(
-                parentRaft.getReplicaId(),
-                state,
-                image.term(),
-                parentRaft.getIdentity().storeId());
-        parent.getPersistence().addRightHalf(replica.getPersistence());
-        checkpointer.requestCheckpoint(replica);
-        if (parent.isLeader()) {
-            replica.getRaft().campaign();
-        }
-    }
-
-    private void discardReplicasUsing(CorruptSegmentException corruption) {
-        for (Replica replica : List.copyOf(replicas.values())) {
-            if (replica.getPersistence().getFiles().stream()
-                    .anyMatch(file -> file.getName().equals(corruption.getFileName()))) {
-                discardReplica(replica, String.valueOf(corruption.getMessage()));
-            }
-        }
+        table.createRightHalf(parent, state, checkpointer::requestCheckpoint);
     }
 
     @Override
     public void discardReplica(Replica replica, String reason) {
-        String message = "The replica of range " + replica.getDescriptor().interval() + " is damaged: " + reason;
-        if (replica.getRaft()
-                .getLog()
-                .getLatestConfiguration()
-                .isOnlyVoter(replica.getRaft().getReplicaId())) {
-            LOGGER.error("{}; {}", message, StoreLoader.ONLY_REPLICA_NOTICE);
-            closeOnlyReplica(replica);
-        } else {
-            LOGGER.error("{}; it will be rebuilt", message);
-            deleteReplica(replica, true);
-        }
-        recordDamage(1);
-    }
-
-    private void closeOnlyReplica(Replica replica) {
-        RaftNode raft = replica.getRaft();
-        RangeImage image = replica.getPersistence().getImage();
-        // A right half without an image has accepted no write, and the log of its parent creates it again.
-        if (image != null) {
-            ReplicaImage preserved = new ReplicaImage(raft.getReplicaId(), image, raft.beginFullWrite(image.index()));
-            getStore().preserveReplica(preserved);
-            // The next batch may delete the log file with the previous image, which only open replicas keep.
-            getStore().appendImage(preserved, () -> {});
-            getStore().writeNodeImage(() -> {});
-        }
-        replicas.remove(replica.getRangeId());
-        replica.close();
-    }
-
-    private void recordDamage(long replicaCount) {
-        environment.metrics().counter("orthant.replica.damaged").increment((double) replicaCount);
+        table.discardReplica(replica, reason);
     }
 
     @Override
@@ -452,71 +347,18 @@ public final class ReplicaHost implements ReplicaRegistry {
         return getStore().getStallNanos() > DISK_STALL_NANOS;
     }
 
-    /** Writes the whole state as the first batch of a new log file, which makes all that was read durable. */
     private void openStore(StoredNode stored, Executor activator) {
-        NodeStore opened = new NodeStore(
+        store = new NodeStore(
                 environment,
                 segmentFiles,
                 stored,
-                () -> replicas.values().stream()
+                () -> replicas.stream()
                         .mapToLong(replica -> replica.getPersistence().getImageFileNumber()));
-        store = opened;
-        recordDamage(stored.countDamagedReplicas());
-        for (StoredReplica storedReplica : stored.replicas()) {
-            RangeState state = storedReplica.state;
-            long rangeId = storedReplica.image.descriptor().getRangeId();
-            if (state == null) {
-                opened.addTombstone(rangeId, storedReplica.replicaId, true);
-            } else {
-                replicas.put(
-                        rangeId,
-                        new Replica(this, storedReplica.replicaId, state, storedReplica.log, storedReplica.hardState));
-            }
-        }
-        List<String> previousNames = new ArrayList<>();
-        for (StoredReplica storedReplica : stored.replicas()) {
-            Replica replica = replicas.get(storedReplica.image.descriptor().getRangeId());
-            if (replica != null) {
-                List<SegmentFile> files = replica.getPersistence().getFiles();
-                replica.getPersistence().writeImage(storedReplica.image.withFiles(files), files);
-                storedReplica.image.files().forEach(file -> previousNames.add(file.name()));
-                if (storedReplica.isDeferred) {
-                    replica.loadTags(startProgress.beginLoad());
-                }
-            }
-        }
-        // Files of format 1 are deleted once the images of their conversions are durable.
-        previousNames.forEach(segmentFiles::retainFile);
-        opened.writeNodeImage(() -> {
-            previousNames.forEach(name -> segmentFiles.releaseFile(name, false));
-            activator.execute(this::openChannel);
-        });
+        table.openReplicas(stored, startProgress, () -> activator.execute(this::openChannel));
     }
 
     private void openChannel() {
-        RaftChannel.Listener listener = new RaftChannel.Listener() {
-            @Override
-            public void onRollback(boolean sparesSettledReplicas) {
-                for (Replica replica : replicas.values()) {
-                    if (!sparesSettledReplicas || !replica.getRaft().isSettledVoter()) {
-                        replica.replaceStore(getStore().getIdentity().storeId());
-                    }
-                }
-            }
-
-            @Override
-            public void onEnvelope(String senderNodeId, Envelope envelope) {
-                if (isStarted) {
-                    handleEnvelope(senderNodeId, envelope);
-                }
-            }
-
-            @Override
-            public void onWakeUp(String senderNodeId) {
-                tickScheduler.activateWatchers(senderNodeId, 0);
-            }
-        };
-        channel = new RaftChannel(environment, transport, getStore(), listener);
+        channel = new RaftChannel(environment, transport, getStore(), router);
         witnessNotifier.awaitEchoes(this::startReplicas);
     }
 
@@ -524,7 +366,7 @@ public final class ReplicaHost implements ReplicaRegistry {
         isStarted = true;
         segmentFiles.setLogReserveBytes(memory.getDiskSpace().getLogReserveBytes());
         metrics = new ReplicaMetrics(environment.metrics());
-        for (Replica replica : List.copyOf(replicas.values())) {
+        for (Replica replica : List.copyOf(replicas)) {
             if (!isFrozen()
                     && replica.getRaft().getLog().getLatestConfiguration().getVoterCount() == 1) {
                 replica.getRaft().campaign();
@@ -554,7 +396,7 @@ public final class ReplicaHost implements ReplicaRegistry {
     /** Transfers all leaderships and seeks no new ones. Runs {@code callback} once none is left that another voter could take. */
     public void transferLeaderships(Runnable callback) {
         isStopping = true;
-        if (replicas.values().stream()
+        if (replicas.stream()
                 .anyMatch(replica -> replica.isLeader()
                         && replica.getDescriptor().configuration().getVoterCount() > 1)) {
             environment.loop().schedule(ReplicaTicks.TICK_NANOS, () -> transferLeaderships(callback));
@@ -570,13 +412,12 @@ public final class ReplicaHost implements ReplicaRegistry {
         if (takeScanCredit()) {
             checkpointer.startCheckpoints();
         }
-        memory.getLimitExchange().tick(environment, transport, replicas.values());
+        memory.getLimitExchange().tick(environment, transport, replicas);
         tickTasks.forEach(Runnable::run);
         if (tickCount++ % ReplicaTicks.TICKS_PER_SECOND == 0) {
             tickScheduler.setClusterSize(clusterNodeIds.get().size());
             memory.getDiskSpace().startCheck(environment);
-            Objects.requireNonNull(metrics)
-                    .update(replicas.values(), tickScheduler.getActiveReplicas(), getStore(), memory);
+            Objects.requireNonNull(metrics).update(replicas, tickScheduler.getActiveReplicas(), getStore(), memory);
         }
     }
 
@@ -604,74 +445,8 @@ public final class ReplicaHost implements ReplicaRegistry {
         });
     }
 
-    private void handleEnvelope(String senderNodeId, Envelope envelope) {
-        long rangeId = envelope.rangeId();
-        Replica stored = replicas.get(rangeId);
-        Replica replica = stored == null || stored.isPreSplit() ? null : stored;
-        if (envelope.message() instanceof RaftMessage.Append
-                && (replica == null || !replica.getRaft().isNamed())) {
-            snapshotReceiver.recordLeaderContact(rangeId, senderNodeId);
-        }
-        if (replica != null && replica.getRaft().getReplicaId() == envelope.recipientId()) {
-            replica.handleEnvelope(senderNodeId, envelope);
-            return;
-        }
-        // The right half of a split that this node has yet to apply needs no snapshot.
-        Replica parent = stored == null && rangeId != RangeDescriptor.SYSTEM_RANGE_ID
-                ? findReplicaContaining(rangeId << IdInterval.CHUNK_BITS)
-                : null;
-        boolean isSplitPending = parent != null && !parent.isPreSplit();
-        if (!isSplitPending && !getStore().isRemoved(rangeId, envelope.recipientId())) {
-            transport.send(
-                    senderNodeId, Transport.Lane.REPLICATION, new ReplicaMissing(rangeId, envelope.recipientId()));
-        }
-    }
-
-    private void handleMissingReplica(String nodeId, ReplicaMissing missing) {
-        Replica replica = replicas.get(missing.rangeId());
-        Member member =
-                replica == null ? null : replica.getDescriptor().configuration().findMember(missing.replicaId());
-        if (replica != null && member != null && member.nodeId().equals(nodeId)) {
-            Leader leader = replica.getRaft().getLeaderRole();
-            if (leader != null) {
-                leader.handleMissingReplica(member.replicaId());
-            }
-            snapshotSender.offerSnapshot(replica, member);
-        }
-    }
-
-    private void handleDisconnect(String nodeId) {
-        if (isStarted) {
-            tickScheduler.wakeUpPair(nodeId);
-        }
-        for (Replica replica : getReplicas()) {
-            if (nodeId.equals(replica.getLeaderNodeId())) {
-                replica.getRaft().suspectLeader();
-            }
-        }
-    }
-
     @Override
     public Replica createReplica(int replicaId, RangeState state, long term, long storeId) {
-        RangeImage image = state.createImage();
-        RaftLog log =
-                new RaftLog(image.index(), image.term(), image.descriptor().configuration());
-        Replica replica =
-                new Replica(this, replicaId, state, log, HardState.createInitial(term, image.index(), storeId));
-        replicas.put(replica.getRangeId(), replica);
-        environment.loop().execute(() -> {
-            if (!replica.isClosed()) {
-                announceChange(replica);
-            }
-        });
-        return replica;
-    }
-
-    private void deleteReplica(Replica replica, boolean isDamaged) {
-        replicas.remove(replica.getRangeId());
-        getStore().addTombstone(replica.getRangeId(), replica.getRaft().getReplicaId(), isDamaged);
-        replica.getPersistence().deleteReplica(isDamaged);
-        getStore().writeNodeImage(() -> {});
-        replica.close();
+        return table.createReplica(replicaId, state, term, storeId);
     }
 }

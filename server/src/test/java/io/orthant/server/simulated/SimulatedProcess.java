@@ -234,6 +234,12 @@ public final class SimulatedProcess {
         }
 
         @Override
+        public void executeLoad(Runnable task) {
+            long loadNanos = machine.getLoadNanos();
+            scheduleTask(loadNanos / 2 + random.nextLong(1 + loadNanos), () -> execute(Priority.BACKGROUND, task));
+        }
+
+        @Override
         public void simulatePass(int planCount) {
             cpu.chargeTime(model -> model.passNanos() + planCount * model.planNanos());
         }

@@ -1,6 +1,5 @@
 package io.orthant.server.replica.group;
 
-import io.orthant.bitmap.IdInterval;
 import io.orthant.raft.Configuration;
 import io.orthant.raft.Entry;
 import io.orthant.raft.HardState;
@@ -22,7 +21,6 @@ import io.orthant.server.replica.range.Outcome;
 import io.orthant.server.replica.range.RangeDescriptor;
 import io.orthant.server.replica.range.ReadView;
 import io.orthant.server.replica.range.ReplicaStatus;
-import io.orthant.server.replica.range.ReplicaTicks;
 import io.orthant.server.replica.range.ViewLease;
 import io.orthant.server.replica.range.Write;
 import io.orthant.server.replica.state.ConversionClock;
@@ -38,10 +36,8 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Connects one Raft replica to its state machine, the shared log and the network. */
@@ -94,7 +90,8 @@ public final class Replica implements LocalReplica {
     private final ReplicaPersistence persistence;
     private final ViewWaiters viewWaiters;
     private final RaftOutbox outbox;
-    private final LongAdder evaluationNanos = new LongAdder();
+    private final ReplicaTicker ticker;
+    private final ReplicaReporter reporter;
 
     /** Entries through this index are a replay, whose digests no other replica is waiting for. */
     private final long openedIndex;
@@ -103,17 +100,8 @@ public final class Replica implements LocalReplica {
     private volatile BiConsumer<ReadView, TagChange> switchListener = (_, _) -> {};
     private ReadView announcedView;
     private int announcedLeaderId;
-    private long tickCommitIndex;
-    private int stalledTicks;
     private boolean isFlushScheduled;
     private boolean isClosed;
-    private boolean isQuiescent;
-
-    /** Placement reads the status of every replica several times per second. Each input clears it. */
-    private @Nullable ReplicaStatus quiescentStatus;
-
-    /** Bounds only shrink, and no snapshot creates a replica inside those of a replica that attests. */
-    private boolean mayHaveStaleBounds = true;
 
     public Replica(Host host, int replicaId, RangeState state, RaftLog log, HardState hardState) {
         this.host = host;
@@ -157,6 +145,8 @@ public final class Replica implements LocalReplica {
         raft = new RaftNode(
                 replicaId, host.getStore().getIdentity().incarnationId(), log, hardState, environment.random(), outbox);
         persistence = new ReplicaPersistence(host.getStore(), rangeId, raft, state, this::scheduleFlush);
+        ticker = new ReplicaTicker(host, this);
+        reporter = new ReplicaReporter(host, this);
         host.getTickScheduler().addReplica(this);
     }
 
@@ -202,12 +192,9 @@ public final class Replica implements LocalReplica {
                 + applier.getSummary().unsavedBytes();
     }
 
-    /** Returns the heap of the uncommitted entries if none has committed for a second, and otherwise 0. */
+    /** See {@link ReplicaTicker#getStalledBytes}. */
     public long getStalledBytes() {
-        RaftLog log = raft.getLog();
-        return stalledTicks < ReplicaTicks.TICKS_PER_SECOND
-                ? 0
-                : log.getBytesBetween(raft.getCommitIndex(), log.getLastIndex());
+        return ticker.getStalledBytes();
     }
 
     /** Returns whether deleting or replacing this replica now could drop a right half that has no image of its own. */
@@ -216,18 +203,9 @@ public final class Replica implements LocalReplica {
                 || getCommittedGeneration() != getDescriptor().getGeneration();
     }
 
-    /**
-     * Returns whether this node has or had a right half of a split that this replica has yet to apply. That half may have
-     * acknowledged writes inside these bounds, so this replica takes part in Raft but must not attest.
-     */
-    boolean hasStaleBounds() {
-        mayHaveStaleBounds = mayHaveStaleBounds && host.hasHostedRightHalf(getDescriptor());
-        return mayHaveStaleBounds;
-    }
-
     /** Must precede the creation of a replica inside these bounds. */
     public void invalidateBounds() {
-        mayHaveStaleBounds = true;
+        reporter.invalidateBounds();
     }
 
     /** See {@code PreSplitRetainer}. */
@@ -256,30 +234,7 @@ public final class Replica implements LocalReplica {
 
     @Override
     public ReplicaStatus getStatus() {
-        if (quiescentStatus != null && quiescentStatus.evaluationNanos() == evaluationNanos.sum()) {
-            return quiescentStatus;
-        }
-        ReplicaStatus status = createStatus();
-        quiescentStatus = isQuiescent ? status : null;
-        return status;
-    }
-
-    private ReplicaStatus createStatus() {
-        Leader leader = raft.getLeaderRole();
-        List<String> inSyncNodeIds = getDescriptor().configuration().members().stream()
-                .filter(member -> leader != null && leader.isInSync(member.replicaId()))
-                .map(Member::nodeId)
-                .toList();
-        return new ReplicaStatus(
-                getDescriptor(),
-                raft.getTerm(),
-                getLeaderNodeId(),
-                inSyncNodeIds,
-                raft.isRecovering(),
-                getAppliedIndex(),
-                estimateStoredBytes(),
-                applier.getWriteSampler().getPairCount(),
-                evaluationNanos.sum());
+        return reporter.getStatus();
     }
 
     @Override
@@ -289,16 +244,7 @@ public final class Replica implements LocalReplica {
 
     @Override
     public @Nullable Attestation attest() {
-        if (isClosed || !raft.isNamed() || isPreSplit() || hasStaleBounds()) {
-            return null;
-        }
-        long index = raft.getAttestedIndex();
-        long generation = raft.getLog().getConfigurationAt(index).generation();
-        IdInterval interval = getDescriptor().interval();
-        // A committed entry that is not applied yet may be a split.
-        long lastId = generation == getDescriptor().getGeneration() ? interval.lastId() : interval.firstId();
-        return new Attestation(
-                rangeId, raft.getReplicaId(), raft.getTerm(), index, generation, lastId, raft.getIdentity());
+        return reporter.attest();
     }
 
     @Override
@@ -343,7 +289,7 @@ public final class Replica implements LocalReplica {
 
     @Override
     public void recordEvaluation(long nanos) {
-        evaluationNanos.add(nanos);
+        reporter.evaluationNanos.add(nanos);
     }
 
     @Override
@@ -445,78 +391,27 @@ public final class Replica implements LocalReplica {
         scheduleFlush();
     }
 
-    /** Returns null if this replica needs further ticks, and otherwise the nodes that {@link TickScheduler} must watch for it. */
-    @Nullable
-    List<String> tryQuiesce(boolean avoidsLeadership) {
-        if (raft.getCommitIndex() != raft.getLog().getLastIndex()
-                || !hasNoPendingWork()
-                || (avoidsLeadership && isLeader())) {
-            return null;
-        }
-        if (isLeader() ? listPeerNodeIds().anyMatch(host.getChannel()::hasBacklog) : !raft.isQuiescent()) {
-            return null;
-        }
-        isQuiescent = raft.tryQuiesce();
-        if (!isQuiescent) {
-            return null;
-        }
-        return (isLeader() ? listPeerNodeIds() : Stream.ofNullable(getLeaderNodeId())).toList();
-    }
-
-    void resume() {
-        isQuiescent = false;
-        raft.resume();
-        scheduleFlush();
-    }
-
-    void recordSilence(String nodeId, int ticks) {
-        Member member = getLatestConfiguration().findMember(nodeId);
-        if (member != null) {
-            raft.recordSilence(member.replicaId(), ticks);
-        }
+    ReplicaTicker getTicker() {
+        return ticker;
     }
 
     boolean isClockAdvanceDue() {
         return leadership != null && leadership.proposer().isClockAdvanceDue();
     }
 
-    /** The controller confirms its leadership continuously, so the system range always has work. */
-    private boolean hasNoPendingWork() {
-        return getAppliedIndex() == raft.getCommitIndex()
-                && stalledTicks == 0
-                && !applier.isLoading()
-                && rangeId != RangeDescriptor.SYSTEM_RANGE_ID
-                && !isClockAdvanceDue()
-                && (leadership == null || !leadership.memberChange().isActive());
+    boolean isChangingMembers() {
+        return leadership != null && leadership.memberChange().isActive();
     }
 
-    private Stream<String> listPeerNodeIds() {
-        return getLatestConfiguration().members().stream()
-                .filter(member -> member.replicaId() != raft.getReplicaId())
-                .map(Member::nodeId);
-    }
-
-    void tick(boolean avoidsLeadership) {
-        boolean isStalled = raft.getCommitIndex() == tickCommitIndex
-                && tickCommitIndex < raft.getLog().getLastIndex();
-        stalledTicks = isStalled ? Math.min(stalledTicks + 1, ReplicaTicks.TICKS_PER_SECOND) : 0;
-        tickCommitIndex = raft.getCommitIndex();
-        raft.setCanCampaign(!avoidsLeadership && !applier.isLoading());
-        if (persistence.isDurable()) {
-            raft.tick();
-        }
+    void proposeClockAdvanceIfDue() {
         Leadership current = updateLeadership();
         if (current != null) {
             current.proposer().proposeClockAdvanceIfDue();
         }
-        if (avoidsLeadership) {
-            getDescriptor().configuration().members().forEach(member -> transferLeadership(member.nodeId()));
-        }
-        scheduleFlush();
     }
 
     public void scheduleFlush() {
-        quiescentStatus = null;
+        reporter.invalidateStatus();
         if (!isFlushScheduled && !isClosed) {
             isFlushScheduled = true;
             host.scheduleFlush(this);
@@ -530,9 +425,7 @@ public final class Replica implements LocalReplica {
             if (current != null) {
                 current.proposer().appendSharedEntry();
             }
-            if (isQuiescent && !(raft.isQuiescent() && hasNoPendingWork())) {
-                host.getTickScheduler().activateReplica(this);
-            }
+            ticker.activateIfBusy();
             raft.flush();
             persistence.writeChanges();
         }
@@ -565,7 +458,7 @@ public final class Replica implements LocalReplica {
     public void close() {
         isClosed = true;
         host.getTickScheduler().removeReplica(this);
-        listPeerNodeIds().forEach(host.getTickScheduler()::wakeUpPair);
+        ticker.listPeerNodeIds().forEach(host.getTickScheduler()::wakeUpPair);
         applier.close();
         updateLeadership();
         viewWaiters.releaseWaiters();
@@ -581,13 +474,6 @@ public final class Replica implements LocalReplica {
         return largestBytes > MemoryBudget.SMALL_ENTRY_BYTES
                 ? totalBytes
                 : Math.min(totalBytes, MemoryBudget.SMALL_ENTRY_BYTES);
-    }
-
-    /** Dense IDs take less than the estimated growth, in files as in their entries. */
-    private long estimateStoredBytes() {
-        long entryBytes = raft.getLog().getBytesBetween(persistence.getImageIndex(), getAppliedIndex());
-        RangeSummary summary = applier.getSummary();
-        return Math.max(summary.fileBytes() + Math.min(summary.growthBytes(), entryBytes), summary.minStoredBytes());
     }
 
     private boolean hasAppliedOwnTerm() {
@@ -635,7 +521,7 @@ public final class Replica implements LocalReplica {
             current.proposer().recordResult(index, result);
         }
         if (result instanceof RangeState.Result.SplitOff(List<RangeState> rightHalves)) {
-            evaluationNanos.reset();
+            reporter.evaluationNanos.reset();
             rightHalves.forEach(rightHalf -> host.createRightHalf(this, rightHalf));
         }
     }

@@ -80,9 +80,9 @@ public final class TickScheduler {
             if (replica.getRangeId() == RangeDescriptor.SYSTEM_RANGE_ID && tickCount % systemTickPeriod != 0) {
                 continue;
             }
-            List<String> watchedNodeIds = replica.tryQuiesce(avoidsLeadership);
+            List<String> watchedNodeIds = replica.getTicker().tryQuiesce(avoidsLeadership);
             if (watchedNodeIds == null) {
-                replica.tick(avoidsLeadership || replica.isPreSplit());
+                replica.getTicker().tick(avoidsLeadership || replica.isPreSplit());
             } else {
                 activeReplicas.remove(replica);
                 quiescenceByReplica.put(replica, new Quiescence(tickCount, watchedNodeIds));
@@ -98,7 +98,7 @@ public final class TickScheduler {
     public void activateWatchers(String nodeId, int silentTicks) {
         for (Replica replica : List.copyOf(watchersByNodeId.getOrDefault(nodeId, Set.of()))) {
             activateReplica(replica);
-            replica.recordSilence(nodeId, silentTicks);
+            replica.getTicker().recordSilence(nodeId, silentTicks);
         }
     }
 
@@ -129,7 +129,7 @@ public final class TickScheduler {
             });
         }
         activeReplicas.add(replica);
-        replica.resume();
+        replica.getTicker().resume();
     }
 
     private void checkWatchedNodes() {

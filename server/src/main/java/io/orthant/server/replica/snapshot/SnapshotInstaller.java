@@ -24,7 +24,7 @@ final class SnapshotInstaller {
 
     /**
      * Returns whether {@code offer} is addressed to this node and brings it forward. A right half waits until its local parent
-     * has split. A parent does not wait, since its split may need this node to commit; see {@link Replica#hasStaleBounds}.
+     * has split. A parent does not wait, since its split may need this node to commit; see {@code ReplicaReporter#hasStaleBounds}.
      */
     boolean needsSnapshot(SnapshotOffer offer) {
         if (host.isFrozen()) {
