@@ -69,6 +69,9 @@ final class Costs {
     /** Searching one row in a list or in runs. */
     static final long SEARCH = 10;
 
+    /** One step of a binary search in the CPU cache. */
+    static final long SEARCH_STEP = 2;
+
     static final long RUN = 8;
 
     private Costs() {}

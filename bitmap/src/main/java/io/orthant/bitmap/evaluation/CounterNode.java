@@ -120,10 +120,10 @@ final class CounterNode extends GroupNode {
                 addBitsets(counters, bitset.getBitset(fromTile), tileCount);
             }
         }
-        for (Operand operand : runs) {
+        for (int index = 0; index < table.runsCount; index++) {
             long block = blocks + addendCount * stride;
             Bitsets.clear(block, tileCount);
-            workspace.cost += operand.setRuns(block, fromTile, toTile);
+            workspace.cost += table.setRuns(index, block, fromTile, toTile);
             addBitsets(counters, block, tileCount);
         }
         for (Node subterm : subterms) {
@@ -134,7 +134,7 @@ final class CounterNode extends GroupNode {
         }
         flushAddends(counters, tileCount);
         double selectivity = Math.min(1, candidates.count() / ((double) tileCount * Bitsets.BITS));
-        for (int tile = fromTile; tile < toTile && lists.getListCount() > 0; tile++) {
+        for (int tile = fromTile; tile < toTile && table.listCount > 0; tile++) {
             long candidateBitset =
                     selectivity > 0.5 ? 0 : candidates.bitsets() + (long) (tile - fromTile) * Bitsets.BYTES;
             addLists(counters.skipTiles(tile - fromTile), tile, blocks, candidateBitset, selectivity);
@@ -143,14 +143,14 @@ final class CounterNode extends GroupNode {
 
     /** @param candidates 0 if there are too many to be worth testing */
     private void addLists(BitCounters counters, int tile, long blocks, long candidates, double selectivity) {
-        long valueCount = lists.countValues(tile, tile + 1);
+        long valueCount = table.countValues(tile, tile + 1);
         long position = workspace.scratch.getPosition();
         long members = candidates == 0 ? 0 : workspace.scratch.allocate(valueCount * Character.BYTES);
         int memberCount = 0;
-        for (int list = 0; list < lists.getListCount(); list++) {
-            long values = lists.getValues(list, tile);
-            int length = lists.getLength(list, tile);
-            if (length * (candidates == 0 ? 1 : selectivity) > MAX_INCREMENTS_PER_TILE && !lists.isMergedList(list)) {
+        for (int list = 0; list < table.listCount; list++) {
+            long values = table.getValues(list, tile);
+            int length = table.getLength(list, tile);
+            if (length * (candidates == 0 ? 1 : selectivity) > MAX_INCREMENTS_PER_TILE && !table.isMergedList(list)) {
                 long block = blocks + addendCount * Workspace.computeStride(1);
                 Bitsets.fill(block, 0);
                 ValueLists.scatter(block, values, length);

@@ -19,8 +19,9 @@ abstract class GroupNode extends Node {
     /** The members of {@link #enumerated} in the tiles of the pass. */
     final long valueCount;
 
-    /** The scans' form of {@link #enumerated}. */
-    TileLists lists = TileLists.EMPTY;
+    /** All that scans read of the operands. */
+    @SuppressWarnings("NullAway.Init") // Preparing the scans sets it.
+    TileLists table;
 
     /** No operand may be empty in the pass. */
     GroupNode(Pass pass, Operand[] operands, int count, Node[] subterms) {
@@ -42,7 +43,11 @@ abstract class GroupNode extends Node {
                 scanCost += operand.encoding == TagView.RUNS ? rowCount * Costs.BITSET_TILE / Bitsets.BITS : 0;
             }
             scanCost += estimateScanCost(operand, elementCount);
-            probeCost += operand.encoding == TagView.BITSET ? operand.count * Costs.BITSET_PROBE : Costs.SEARCH;
+            probeCost += switch (operand.encoding) {
+                case TagView.BITSET -> operand.count * Costs.BITSET_PROBE;
+                case TagView.RUNS -> Math.min(Costs.SEARCH, CounterNode.countDigits(operand.count) * Costs.SEARCH_STEP);
+                default -> Costs.SEARCH;
+            };
         }
         valueCount = enumeratedCount;
         cardinality += valueCount;
@@ -68,7 +73,7 @@ abstract class GroupNode extends Node {
 
     @Override
     void prepareOwnScans() {
-        lists = enumerated.length == 0 ? TileLists.EMPTY : new TileLists(pass, enumerated);
+        table = new TileLists(pass, bitsets, enumerated, runs);
         for (Node subterm : subterms) {
             subterm.prepareScans();
         }
@@ -76,7 +81,7 @@ abstract class GroupNode extends Node {
 
     @Override
     void requestOwnSpan(int fromTile, int toTile) {
-        lists.requestTiles(workspace.prefetcher, fromTile, toTile);
+        table.requestTiles(workspace.prefetcher, fromTile, toTile);
     }
 
     private static Operand[] selectOperands(Operand[] operands, int count, int encoding, int otherEncoding) {

@@ -19,6 +19,30 @@ final class IntersectionNode extends Node {
         }
     }
 
+    /** What a scan needs of a factor. */
+    private static final class Step {
+        final Node node;
+        final boolean isExcluded;
+        final boolean startsStage;
+
+        /** The most operands that the factor may add to its stage. */
+        final int maxWidth;
+
+        // The earlier decisions before this step's stage, in rows of the whole pass.
+        float maxProbedCount = -1;
+        float minScannedCount = Float.POSITIVE_INFINITY;
+
+        Step(Factor factor, boolean startsStage, int maxWidth) {
+            node = factor.node;
+            isExcluded = factor.isExcluded;
+            this.startsStage = startsStage;
+            this.maxWidth = maxWidth;
+        }
+    }
+
+    /** A stage repeats an earlier decision for this many times as many or as few rows. */
+    private static final float DECISION_TOLERANCE = 1.2f;
+
     /** The driver's rows of one batch then fit the L1 cache, and a plan with many keeps pace with the scans of its pass. */
     private static final int BATCH_ROWS = 512;
 
@@ -30,10 +54,9 @@ final class IntersectionNode extends Node {
 
     private final Factor[] factors;
     private final @Nullable UnionNode driver;
-    private final FusedPass fusedPass = new FusedPass();
 
-    /** For each factor, the most operands that it may add to its stage; negative if it starts a stage. */
-    private int[] widths = {};
+    /** One for each factor. They are allocated together, so that a scan touches few cache lines. */
+    private Step[] steps = {};
 
     /** For each factor, the cost of scanning it and all later ones. */
     private final long[] remainingScanCosts;
@@ -117,7 +140,7 @@ final class IntersectionNode extends Node {
             node.prepareScans();
             remainingScanCosts[index] = remainingScanCosts[index + 1] + getEffectiveScanCost(node);
         }
-        widths = new int[factors.length];
+        steps = new Step[factors.length];
         double rowCount = (double) pass.getTileCount() * Bitsets.BITS;
         // The first stage reserves an operand for the parent's candidates only if a later factor gains from them.
         for (int index = 0, freeWidth = FusedPass.MAX_OPERANDS - (usesCandidates ? 1 : 0);
@@ -134,7 +157,7 @@ final class IntersectionNode extends Node {
             // Uniting a wide factor first leaves room for the others, and saves a stage.
             int reservedWidth = Math.min(factors.length - index - 1, freeWidth - 1);
             width = width <= freeWidth - reservedWidth ? width : 1;
-            widths[index] = startsStage ? -width : width;
+            steps[index] = new Step(factors[index], startsStage, width);
             freeWidth -= width;
             rowCount *= factors[index].getSelectivity();
         }
@@ -171,19 +194,21 @@ final class IntersectionNode extends Node {
         for (int index = 0; ; ) {
             int end = index;
             do {
-                factors[end++].node.requestSpan(fromTile, toTile);
-            } while (end < factors.length && widths[end] > 0);
+                steps[end++].node.requestSpan(fromTile, toTile);
+            } while (end < steps.length && !steps[end].startsStage);
             workspace.prefetcher.loadExtents();
-            if (!appendStage(index, end, fromTile, toTile, candidates)) {
-                return writeRows(target, 0, 0, fromTile, toTile);
-            }
-            long count = fusedPass.execute(end < factors.length ? result : target, tileCount);
+            FusedPass fusedPass = workspace.acquireFusedPass();
+            boolean mayHaveRows = appendStage(fusedPass, index, end, fromTile, toTile, candidates);
+            long count = mayHaveRows
+                    ? fusedPass.execute(end < steps.length ? result : target, tileCount)
+                    : writeRows(target, 0, 0, fromTile, toTile);
+            workspace.releaseFusedPass(fusedPass);
             workspace.cost += tileCount * Costs.SCRATCH_TILE;
             workspace.scratch.releaseTo(position);
-            if (end == factors.length || count == 0) {
+            if (end == steps.length || count == 0) {
                 return count;
             }
-            if (isProbingCheaper(end, (double) count * pass.getTileCount() / tileCount)) {
+            if (decideProbing(end, (float) count * pass.getTileCount() / tileCount)) {
                 long rows = workspace.allocateRows(count);
                 int rowCount = RowLists.expandBitsets(rows, result, tileCount, fromTile * Bitsets.BITS);
                 workspace.cost += rowCount * Costs.SET_BIT;
@@ -195,18 +220,19 @@ final class IntersectionNode extends Node {
     }
 
     /** Fills the fused pass with {@code candidates} and the factors {@code [from, to)}. Returns false if the result is empty. */
-    private boolean appendStage(int from, int to, int fromTile, int toTile, Candidates candidates) {
+    private boolean appendStage(
+            FusedPass fusedPass, int from, int to, int fromTile, int toTile, Candidates candidates) {
         if (candidates.bitsets() != 0) {
             fusedPass.addOperand(candidates.bitsets());
             fusedPass.endClause(false);
         }
         for (int index = from; index < to; index++) {
             int earlierCount = fusedPass.getOperandCount();
-            factors[index].node.appendSpan(fusedPass, Math.abs(widths[index]), fromTile, toTile, candidates);
+            Step step = steps[index];
+            step.node.appendSpan(fusedPass, step.maxWidth, fromTile, toTile, candidates);
             if (fusedPass.getOperandCount() > earlierCount) {
-                fusedPass.endClause(factors[index].isExcluded);
-            } else if (!factors[index].isExcluded) {
-                fusedPass.reset();
+                fusedPass.endClause(step.isExcluded);
+            } else if (!step.isExcluded) {
                 return false;
             }
         }
@@ -231,6 +257,19 @@ final class IntersectionNode extends Node {
             workspace.cost += (toTile - fromTile) * Costs.SCRATCH_TILE;
         }
         return rowCount;
+    }
+
+    /** Like {@link #isProbingCheaper}, but it usually reads no node. */
+    private boolean decideProbing(int from, float rowCount) {
+        Step step = steps[from];
+        if (rowCount > step.maxProbedCount && rowCount < step.minScannedCount) {
+            if (isProbingCheaper(from, rowCount)) {
+                step.maxProbedCount = rowCount * DECISION_TOLERANCE;
+            } else {
+                step.minScannedCount = rowCount / DECISION_TOLERANCE;
+            }
+        }
+        return rowCount <= step.maxProbedCount;
     }
 
     /** @param rowCount the rows before factor {@code from}, scaled to the whole pass */

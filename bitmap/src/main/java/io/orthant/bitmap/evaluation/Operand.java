@@ -197,18 +197,20 @@ final class Operand {
         return runCount * Costs.RUN;
     }
 
-    /** Sets the bit of each member's offset in its tile, for all tiles in one bitset. The operand must be enumerated. */
-    void scatterOffsets(long bitset, int fromTile, int toTile) {
+    /** Sets the bit {@code row & rowMask} for each member in the tiles. The operand must be enumerated, and the mask cover whole tiles. */
+    void scatterRows(long filter, int rowMask, int fromTile, int toTile) {
         if (encoding == TagView.ROWS) {
             for (int index = findStart(fromTile), end = findEnd(toTile); index < end; index++) {
-                Bitsets.setBit(bitset, (char) Memory.getInt(address, index));
+                Bitsets.setBit(filter, Memory.getInt(address, index) & rowMask);
             }
             return;
         }
-        // Adjacent tiles need only one loop.
+        // Adjacent tiles need only one loop if they share their bits.
+        boolean isContiguous = isPacked() && rowMask < Bitsets.BITS;
         for (int tile = fromTile, endTile = Math.min(toTile, tileCount); tile < endTile; ) {
             int start = getListStart(tile);
-            tile = isPacked() ? endTile : tile + 1;
+            long bitset = filter + (tile * Bitsets.BITS & rowMask) / Byte.SIZE;
+            tile = isContiguous ? endTile : tile + 1;
             ValueLists.scatter(bitset, values + (long) start * Character.BYTES, getListEnd(tile - 1) - start);
         }
     }
@@ -219,8 +221,16 @@ final class Operand {
                 tile < endTile; ) {
             long start = getListStart(tile);
             tile = isPacked() ? endTile : tile + 1;
+            while (tile < endTile && isAdjacent(getListEnd(tile - 1), getListStart(tile))) {
+                tile++;
+            }
             prefetcher.addExtent(values + start * Character.BYTES, (getListEnd(tile - 1) - start) * Character.BYTES);
         }
+    }
+
+    /** Returns whether a tile of a list starts less than a cache line after the end of the previous one. */
+    static boolean isAdjacent(int previousEnd, int start) {
+        return Integer.compareUnsigned(start - previousEnd, Bitsets.ALIGNMENT / Character.BYTES) < 0;
     }
 
     private static long readWord(long words, int index) {
@@ -232,7 +242,7 @@ final class Operand {
     }
 
     /** Returns the index of the first row or run that ends in {@code tile} or later. */
-    private int findStart(int tile) {
+    int findStart(int tile) {
         return searchTile(tile, getStride() - 1);
     }
 

@@ -1,110 +1,166 @@
 package io.orthant.bitmap.evaluation;
 
 import io.orthant.bitmap.IdInterval;
+import io.orthant.bitmap.kernel.Bitsets;
 import io.orthant.bitmap.kernel.Memory;
 import io.orthant.bitmap.kernel.Prefetcher;
 import io.orthant.bitmap.kernel.ValueLists;
 import io.orthant.bitmap.storage.TagView;
 
 /**
- * The enumerated operands of a group, arranged for scans. Between two spans, the other plans of a pass evict a node from the CPU
- * cache. So the bounds of all lists in a tile are adjacent here. The short lists and single rows are merged into one list, since each
- * would cost a cache miss and a mispredicted branch in every tile. That list is the last, is unsorted, and may repeat values.
+ * The operands of a group, arranged for scans. Between two spans, the other plans of a pass evict a node from the CPU caches. So all that
+ * a span needs lies in one array: the addresses of the operands, and then for each tile its number of values and the bounds of each list and
+ * of each operand's runs. The short lists and single rows are merged into one list, since each would cost a cache miss and a mispredicted
+ * branch in every tile. That list is the last, is unsorted, and may repeat values.
  */
 final class TileLists {
-    static final TileLists EMPTY = new TileLists();
-
     /** Per tile. Copying a longer list costs more than a loop of its own. */
     private static final int MAX_MERGED_VALUES = 64;
 
+    /** A bitset's entry has its tile count above its address. */
+    private static final int ADDRESS_BITS = 48;
+
+    final int bitsetCount;
+    final int listCount;
+    final int runsCount;
     private final int firstTile;
-    private final long[] values;
-
-    /** For each tile and list, the index of the first value and the number of values. */
-    private final int[] extents;
-
     private final boolean hasMergedList;
+    private final long[] entries;
 
-    private TileLists() {
-        firstTile = 0;
-        values = new long[0];
-        extents = new int[0];
-        hasMergedList = false;
-    }
-
-    TileLists(Pass pass, Operand[] operands) {
+    TileLists(Pass pass, Operand[] bitsets, Operand[] enumerated, Operand[] runs) {
         firstTile = pass.fromTile;
-        Operand[] merged = new Operand[operands.length];
         int mergedCount = 0;
-        for (Operand operand : operands) {
-            if (isMerged(operand, operands.length)) {
-                merged[mergedCount++] = operand;
-            }
+        for (Operand operand : enumerated) {
+            mergedCount += isMerged(operand, enumerated.length) ? 1 : 0;
         }
         hasMergedList = mergedCount > 0;
-        values = new long[operands.length - mergedCount + (hasMergedList ? 1 : 0)];
-        extents = new int[2 * values.length * pass.getTileCount()];
+        bitsetCount = bitsets.length;
+        listCount = enumerated.length - mergedCount + (hasMergedList ? 1 : 0);
+        runsCount = runs.length;
+        entries = new long[listCount + runsCount == 0 ? bitsetCount : locateTile(pass.toTile)];
+        for (int index = 0; index < bitsetCount; index++) {
+            entries[index] = (long) bitsets[index].tileCount << ADDRESS_BITS | bitsets[index].address;
+        }
         int list = 0;
-        for (Operand operand : operands) {
-            if (!isMerged(operand, operands.length)) {
-                values[list] = operand.getValues();
-                for (int tile = firstTile; tile < Math.min(pass.toTile, operand.tileCount); tile++) {
-                    int start = operand.getListStart(tile);
-                    setExtent(list, tile, start, operand.getListEnd(tile) - start);
-                }
-                list++;
+        for (Operand operand : enumerated) {
+            if (!isMerged(operand, enumerated.length)) {
+                addList(list++, operand, Math.min(pass.toTile, operand.tileCount));
             }
         }
         if (hasMergedList) {
-            mergeOperands(pass, merged, mergedCount);
+            mergeOperands(pass, enumerated, mergedCount);
         }
-        pass.workspace.cost += (long) operands.length * pass.getTileCount() * Costs.LIST_TILE;
+        for (int index = 0; index < runsCount; index++) {
+            addRuns(listCount + index, runs[index], pass.toTile);
+        }
+        pass.workspace.cost += (long) (enumerated.length + runsCount) * pass.getTileCount() * Costs.LIST_TILE;
     }
 
-    /** Returns the most memory that an enumerated operand adds to an instance. */
+    /** Returns the most memory that an operand other than a bitset adds to an instance. */
     static long computeMaxBytes(Operand operand, int tileCount) {
-        return isMerged(operand, Integer.MAX_VALUE)
+        return operand.isEnumerated() && isMerged(operand, Integer.MAX_VALUE)
                 ? (long) operand.count * (operand.encoding == TagView.ROWS ? 2 * Integer.BYTES : 0)
                         + (long) operand.count * Character.BYTES
-                : 2L * tileCount * Integer.BYTES;
+                : (long) tileCount * Long.BYTES;
     }
 
-    int getListCount() {
-        return values.length;
+    long getBitset(int index, int tile) {
+        return (entries[index] & (1L << ADDRESS_BITS) - 1) + (long) tile * Bitsets.BYTES;
+    }
+
+    /** Later tiles of the bitset are empty. */
+    int getBitsetTileCount(int index) {
+        return (int) (entries[index] >>> ADDRESS_BITS);
     }
 
     boolean isMergedList(int list) {
-        return hasMergedList && list == values.length - 1;
+        return hasMergedList && list == listCount - 1;
     }
 
     long getValues(int list, int tile) {
-        return values[list] + (long) extents[getExtentIndex(list, tile)] * Character.BYTES;
+        return entries[bitsetCount + list] + (long) getStart(list, tile) * Character.BYTES;
     }
 
     int getLength(int list, int tile) {
-        return extents[getExtentIndex(list, tile) + 1];
+        return getEnd(list, tile) - getStart(list, tile);
     }
 
     long countValues(int fromTile, int toTile) {
         long count = 0;
-        for (int index = getExtentIndex(0, fromTile); index < getExtentIndex(0, toTile); index += 2) {
-            count += extents[index + 1];
+        for (int tile = fromTile; tile < toTile && listCount > 0; tile++) {
+            count += entries[locateTile(tile)];
         }
         return count;
     }
 
+    /** Returns whether a list or a run has a row in the tiles. */
+    boolean hasListedRows(int fromTile, int toTile) {
+        long count = countValues(fromTile, toTile);
+        for (int index = 0; index < runsCount; index++) {
+            count += countRuns(index, fromTile, toTile);
+        }
+        return count > 0;
+    }
+
+    /** Returns the number of runs of one operand that overlap the tiles. */
+    private int countRuns(int index, int fromTile, int toTile) {
+        return getEnd(listCount + index, toTile - 1) - getStart(listCount + index, fromTile);
+    }
+
     void requestTiles(Prefetcher prefetcher, int fromTile, int toTile) {
-        for (int list = 0; list < values.length; list++) {
-            for (int tile = fromTile; tile < toTile; tile++) {
-                prefetcher.addExtent(getValues(list, tile), (long) getLength(list, tile) * Character.BYTES);
+        for (int list = 0; list < listCount; list++) {
+            for (int tile = fromTile; tile < toTile; ) {
+                int start = getStart(list, tile);
+                int end = getEnd(list, tile++);
+                while (tile < toTile && Operand.isAdjacent(end, getStart(list, tile))) {
+                    end = getEnd(list, tile++);
+                }
+                prefetcher.addExtent(
+                        entries[bitsetCount + list] + (long) start * Character.BYTES,
+                        (long) (end - start) * Character.BYTES);
             }
+        }
+        for (int index = 0; index < runsCount; index++) {
+            prefetcher.addExtent(getRuns(index, fromTile), (long) countRuns(index, fromTile, toTile) * Long.BYTES);
         }
     }
 
     /** Sets the bits of all values in {@code tile}. */
     void scatterTile(long bitset, int tile) {
-        for (int list = 0; list < values.length; list++) {
+        for (int list = 0; list < listCount; list++) {
             ValueLists.scatter(bitset, getValues(list, tile), getLength(list, tile));
+        }
+    }
+
+    /** Sets the bits of one operand's runs in one contiguous bitset per tile, and returns the cost. */
+    long setRuns(int index, long bitsets, int fromTile, int toTile) {
+        int count = countRuns(index, fromTile, toTile);
+        Bitsets.setRuns(bitsets, fromTile * Bitsets.BITS, toTile * Bitsets.BITS - 1, getRuns(index, fromTile), count);
+        return count * Costs.RUN;
+    }
+
+    private long getRuns(int index, int tile) {
+        return entries[bitsetCount + listCount + index] + (long) getStart(listCount + index, tile) * Long.BYTES;
+    }
+
+    private void addList(int list, Operand operand, int toTile) {
+        entries[bitsetCount + list] = operand.getValues();
+        for (int tile = firstTile; tile < toTile; tile++) {
+            setListBounds(list, tile, operand.getListStart(tile), operand.getListEnd(tile));
+        }
+    }
+
+    /** A run belongs to each tile that it overlaps. */
+    private void addRuns(int column, Operand operand, int toTile) {
+        entries[bitsetCount + column] = operand.address;
+        for (int tile = firstTile, start = operand.findStart(tile), end = start; tile < toTile; tile++) {
+            while (end < operand.count && Memory.getInt(operand.address, 2 * end) >>> IdInterval.CHUNK_BITS <= tile) {
+                end++;
+            }
+            setBounds(column, tile, start, end);
+            boolean continues =
+                    end > start && Memory.getInt(operand.address, 2 * end - 1) >>> IdInterval.CHUNK_BITS > tile;
+            start = continues ? end - 1 : end;
         }
     }
 
@@ -113,14 +169,19 @@ final class TileLists {
                 || (operandCount > 1 && operand.count <= (long) MAX_MERGED_VALUES * operand.tileCount);
     }
 
-    private void mergeOperands(Pass pass, Operand[] operands, int operandCount) {
+    private void mergeOperands(Pass pass, Operand[] enumerated, int operandCount) {
         Workspace workspace = pass.workspace;
+        Operand[] operands = new Operand[operandCount];
         long valueCount = 0;
         long maxRowCount = 0;
-        for (int index = 0; index < operandCount; index++) {
-            valueCount += operands[index].count;
-            maxRowCount += operands[index].encoding == TagView.ROWS ? operands[index].count : 0;
-            operands[index].requestValues(workspace.prefetcher, pass.fromTile, pass.toTile);
+        for (int source = 0, index = 0; index < operandCount; source++) {
+            Operand operand = enumerated[source];
+            if (isMerged(operand, enumerated.length)) {
+                operands[index++] = operand;
+                valueCount += operand.count;
+                maxRowCount += operand.encoding == TagView.ROWS ? operand.count : 0;
+                operand.requestValues(workspace.prefetcher, pass.fromTile, pass.toTile);
+            }
         }
         workspace.prefetcher.loadExtents();
         long target = workspace.scratch.allocate(valueCount * Character.BYTES);
@@ -129,23 +190,23 @@ final class TileLists {
         long links = rows + maxRowCount * Integer.BYTES;
         long heads = links + (maxRowCount - pass.fromTile) * Integer.BYTES;
         int rowCount = 0;
-        int listCount = 0;
+        int shortListCount = 0;
         for (int index = 0; index < operandCount; index++) {
             if (operands[index].encoding == TagView.ROWS) {
                 rowCount = operands[index].appendRows(rows, rowCount, pass.fromTile, pass.toTile);
             } else {
-                operands[listCount++] = operands[index];
+                operands[shortListCount++] = operands[index];
             }
         }
         linkRows(pass, rows, rowCount, links, heads);
-        values[values.length - 1] = target;
+        entries[bitsetCount + listCount - 1] = target;
         for (int tile = pass.fromTile, count = 0; tile < pass.toTile; tile++) {
             int start = count;
             for (int index = Memory.getInt(heads, tile); index >= 0; index = Memory.getInt(links, index)) {
                 ValueLists.putValue(target, count++, Memory.getInt(rows, index));
             }
-            count = appendLists(target, count, operands, listCount, tile);
-            setExtent(values.length - 1, tile, start, count - start);
+            count = appendLists(target, count, operands, shortListCount, tile);
+            setListBounds(listCount - 1, tile, start, count);
         }
         workspace.scratch.releaseTo(position);
     }
@@ -176,12 +237,27 @@ final class TileLists {
         return newCount;
     }
 
-    private void setExtent(int list, int tile, int start, int length) {
-        extents[getExtentIndex(list, tile)] = start;
-        extents[getExtentIndex(list, tile) + 1] = length;
+    private void setListBounds(int list, int tile, int start, int end) {
+        setBounds(list, tile, start, end);
+        entries[locateTile(tile)] += end - start;
     }
 
-    private int getExtentIndex(int list, int tile) {
-        return 2 * ((tile - firstTile) * values.length + list);
+    // The columns are the lists, and then the runs.
+
+    private void setBounds(int column, int tile, int start, int end) {
+        entries[locateTile(tile) + 1 + column] = (long) end << Integer.SIZE | start;
+    }
+
+    private int getStart(int column, int tile) {
+        return (int) entries[locateTile(tile) + 1 + column];
+    }
+
+    private int getEnd(int column, int tile) {
+        return (int) (entries[locateTile(tile) + 1 + column] >>> Integer.SIZE);
+    }
+
+    private int locateTile(int tile) {
+        int columnCount = listCount + runsCount;
+        return bitsetCount + columnCount + (tile - firstTile) * (1 + columnCount);
     }
 }

@@ -11,11 +11,22 @@ final class UnionNode extends GroupNode {
     /** From this many bitsets on, uniting them in the block is no slower than clearing it and streaming them later. */
     private static final int MIN_UNITED_BITSETS = 3;
 
-    /** A fuller Bloom filter passes too many rows. */
-    private static final int MAX_FILTER_VALUES = Bitsets.BITS / 4;
+    /** Per tile of a filter. A larger filter takes longer to clear, and a fuller one passes more rows. */
+    private static final int FILTER_VALUES = 1024;
+
+    /** The share of absent rows that a filter with {@link #FILTER_VALUES} passes. */
+    private static final double MAX_FALSE_POSITIVE_RATE = (double) FILTER_VALUES / Bitsets.BITS;
+
+    private static final int MAX_FILTER_TILES = 8;
+
+    /** The operands that this union adds to a fused pass, unless it is first united in one block. */
+    private final int streamedWidth;
 
     UnionNode(Pass pass, Operand[] operands, int count, Node[] subterms) {
         super(pass, operands, count, subterms);
+        streamedWidth = !needsBlock()
+                ? bitsets.length
+                : bitsets.length < MIN_UNITED_BITSETS ? bitsets.length + 1 : Integer.MAX_VALUE;
     }
 
     static UnionNode of(Pass pass, Operand bitset) {
@@ -50,7 +61,8 @@ final class UnionNode extends GroupNode {
     @Override
     long estimateProbeCost(double rowCount) {
         long searchCost = (long) (rowCount * enumerated.length * Costs.SEARCH);
-        long filterCost = valueCount * Costs.VALUE + (long) (searchCost * Math.min(1, 8 * getDensity()));
+        long filterCost = valueCount * Costs.VALUE
+                + (long) (rowCount * Costs.VALUE + searchCost * Math.min(MAX_FALSE_POSITIVE_RATE, 8 * getDensity()));
         return super.estimateProbeCost(rowCount) - Math.max(0, searchCost - filterCost);
     }
 
@@ -61,26 +73,22 @@ final class UnionNode extends GroupNode {
 
     @Override
     int getOwnWidth() {
-        return !needsBlock() ? bitsets.length : bitsets.length < MIN_UNITED_BITSETS ? bitsets.length + 1 : 1;
+        return streamedWidth == Integer.MAX_VALUE ? 1 : streamedWidth;
     }
 
     @Override
     void appendOwnSpan(FusedPass target, int maxWidth, int fromTile, int toTile, Candidates candidates) {
-        boolean endsInSpan = false;
-        for (Operand bitset : bitsets) {
-            endsInSpan |= fromTile < bitset.tileCount && bitset.tileCount < toTile;
-        }
-        if (endsInSpan || getOwnWidth() > maxWidth || (needsBlock() && bitsets.length >= MIN_UNITED_BITSETS)) {
+        if (streamedWidth > maxWidth || findBitsetEnd(fromTile, toTile) < toTile) {
             super.appendOwnSpan(target, maxWidth, fromTile, toTile, candidates);
             return;
         }
-        for (Operand bitset : bitsets) {
-            if (fromTile < bitset.tileCount) {
-                target.addOperand(bitset.getBitset(fromTile));
+        for (int index = 0; index < table.bitsetCount; index++) {
+            if (fromTile < table.getBitsetTileCount(index)) {
+                target.addOperand(table.getBitset(index, fromTile));
                 workspace.cost += (toTile - fromTile) * Costs.BITSET_TILE;
             }
         }
-        if (runs.length + subterms.length > 0 || lists.countValues(fromTile, toTile) > 0) {
+        if (subterms.length > 0 || table.hasListedRows(fromTile, toTile)) {
             long block = workspace.allocateBitsets(toTile - fromTile);
             scatterSpan(block, uniteSubterms(block, fromTile, toTile, candidates), fromTile, toTile);
             target.addOperand(block);
@@ -91,17 +99,16 @@ final class UnionNode extends GroupNode {
     void writeSpan(long target, int fromTile, int toTile, Candidates candidates) {
         boolean isWritten = uniteSubterms(target, fromTile, toTile, candidates);
         // Each bitset that ends inside the span starts another group of tiles.
-        for (int tile = fromTile; tile < toTile && bitsets.length > 0; ) {
+        for (int tile = fromTile; tile < toTile && table.bitsetCount > 0; ) {
             long block = target + (long) (tile - fromTile) * Bitsets.BYTES;
-            int endTile = toTile;
+            int endTile = findBitsetEnd(tile, toTile);
             int sourceCount = isWritten ? 1 : 0;
             if (isWritten) {
                 workspace.bitsetUnion.add(block);
             }
-            for (Operand bitset : bitsets) {
-                if (tile < bitset.tileCount) {
-                    workspace.bitsetUnion.add(bitset.getBitset(tile));
-                    endTile = Math.min(endTile, bitset.tileCount);
+            for (int index = 0; index < table.bitsetCount; index++) {
+                if (tile < table.getBitsetTileCount(index)) {
+                    workspace.bitsetUnion.add(table.getBitset(index, tile));
                     sourceCount++;
                 }
             }
@@ -113,7 +120,7 @@ final class UnionNode extends GroupNode {
             workspace.cost += (long) sourceCount * (endTile - tile) * Costs.BITSET_TILE;
             tile = endTile;
         }
-        scatterSpan(target, isWritten || bitsets.length > 0, fromTile, toTile);
+        scatterSpan(target, isWritten || table.bitsetCount > 0, fromTile, toTile);
     }
 
     @Override
@@ -131,6 +138,16 @@ final class UnionNode extends GroupNode {
         for (Node subterm : subterms) {
             subterm.markRows(rows, marks, rowCount, fromTile, toTile);
         }
+    }
+
+    /** Returns the first tile after {@code fromTile} at which a bitset ends, or at most {@code toTile}. */
+    private int findBitsetEnd(int fromTile, int toTile) {
+        int endTile = toTile;
+        for (int index = 0; index < table.bitsetCount; index++) {
+            int tileCount = table.getBitsetTileCount(index);
+            endTile = tileCount > fromTile ? Math.min(endTile, tileCount) : endTile;
+        }
+        return endTile;
     }
 
     private void loadValues(int fromTile, int toTile) {
@@ -172,42 +189,58 @@ final class UnionNode extends GroupNode {
             if (!isWritten) {
                 Bitsets.fill(bitset, 0);
             }
-            lists.scatterTile(bitset, tile);
+            table.scatterTile(bitset, tile);
         }
-        for (Operand operand : runs) {
-            workspace.cost += operand.setRuns(block, fromTile, toTile);
+        for (int index = 0; index < table.runsCount; index++) {
+            workspace.cost += table.setRuns(index, block, fromTile, toTile);
         }
-        workspace.cost += lists.countValues(fromTile, toTile) * Costs.VALUE + (toTile - fromTile) * Costs.SCRATCH_TILE;
+        workspace.cost += table.countValues(fromTile, toTile) * Costs.VALUE + (toTile - fromTile) * Costs.SCRATCH_TILE;
     }
 
-    /** If it pays, a Bloom filter whose hash is the offset of a row in its tile discards most rows without a search. */
+    /** Searches each row in each list, unless it is cheaper to set the bits of the lists in a filter. */
     private void markInLists(long rows, long marks, int rowCount, int fromTile, int toTile) {
         long spanValueCount = valueCount * (toTile - fromTile) / pass.getTileCount();
+        int filterTileCount =
+                Math.clamp(spanValueCount / FILTER_VALUES, 1, Math.min(toTile - fromTile, MAX_FILTER_TILES));
+        filterTileCount = Integer.highestOneBit(2 * filterTileCount - 1);
         long searchCost = (long) rowCount * enumerated.length * Costs.SEARCH;
-        long filterCost = spanValueCount * Costs.VALUE + Costs.SCRATCH_TILE + 2L * rowCount * Costs.VALUE;
-        if (spanValueCount > MAX_FILTER_VALUES || filterCost >= searchCost) {
+        long filterCost = (spanValueCount + rowCount) * Costs.VALUE + filterTileCount * Costs.SCRATCH_TILE;
+        if (filterCost < searchCost) {
+            markThroughFilter(rows, marks, rowCount, fromTile, toTile, filterTileCount);
+            workspace.cost += filterCost;
+        } else {
             workspace.prefetchSearches(enumerated, enumerated.length, rows, rowCount);
-            for (Operand operand : enumerated) {
-                operand.markMembers(rows, marks, rowCount);
-            }
-            workspace.cost += searchCost;
-            return;
+            searchRows(rows, marks, rowCount);
         }
+    }
+
+    /** The filter has a bit for the low bits of each member. It is exact if it has a tile for each, and otherwise a Bloom filter. */
+    private void markThroughFilter(long rows, long marks, int rowCount, int fromTile, int toTile, int filterTileCount) {
         loadValues(fromTile, toTile);
         long position = workspace.scratch.getPosition();
-        long filter = workspace.allocateBitsets(1);
-        Bitsets.fill(filter, 0);
+        long filter = workspace.allocateBitsets(filterTileCount);
+        int rowMask = filterTileCount * Bitsets.BITS - 1;
+        Bitsets.clear(filter, filterTileCount);
         for (Operand operand : enumerated) {
-            operand.scatterOffsets(filter, fromTile, toTile);
+            operand.scatterRows(filter, rowMask, fromTile, toTile);
         }
-        long subset = workspace.allocateRows(rowCount);
-        int subsetCount = RowLists.selectOffsets(subset, rows, rowCount, filter);
-        long subsetMarks = workspace.allocateMarks(subsetCount);
-        for (int index = 0; index < enumerated.length && subsetCount > 0; index++) {
-            enumerated[index].markMembers(subset, subsetMarks, subsetCount);
+        if (filterTileCount >= toTile - fromTile) {
+            RowLists.markInFilter(rows, marks, rowCount, filter, rowMask);
+        } else {
+            long subset = workspace.allocateRows(rowCount);
+            long indexes = workspace.allocateRows(rowCount);
+            int subsetCount = RowLists.selectInFilter(subset, indexes, rows, rowCount, filter, rowMask);
+            long subsetMarks = workspace.allocateMarks(subsetCount);
+            searchRows(subset, subsetMarks, subsetCount);
+            RowLists.copyMarks(marks, indexes, subsetMarks, subsetCount);
         }
-        workspace.cost += filterCost + (long) subsetCount * enumerated.length * Costs.SEARCH;
-        RowLists.markSubset(rows, marks, rowCount, subset, RowLists.retainRows(subset, subsetMarks, subsetCount, true));
         workspace.scratch.releaseTo(position);
+    }
+
+    private void searchRows(long rows, long marks, int rowCount) {
+        for (int index = 0; index < enumerated.length && rowCount > 0; index++) {
+            enumerated[index].markMembers(rows, marks, rowCount);
+        }
+        workspace.cost += (long) rowCount * enumerated.length * Costs.SEARCH;
     }
 }

@@ -3,6 +3,7 @@ package io.orthant.bitmap.evaluation;
 import io.orthant.bitmap.expression.Expression;
 import io.orthant.bitmap.kernel.BitsetUnion;
 import io.orthant.bitmap.kernel.Bitsets;
+import io.orthant.bitmap.kernel.FusedPass;
 import io.orthant.bitmap.kernel.Prefetcher;
 import io.orthant.bitmap.kernel.RowLists;
 import io.orthant.bitmap.kernel.SampleFilter;
@@ -71,6 +72,9 @@ final class Workspace implements MemoryAccount {
     private final Scratch registerMemory = new Scratch();
 
     private final List<Register> freeRegisters = new ArrayList<>();
+    /** Nested intersections need one each. */
+    private final ArrayDeque<FusedPass> freeFusedPasses = new ArrayDeque<>();
+
     private TagView view = new TagView();
     private MemoryAccount account = MemoryAccount.UNLIMITED;
     private long reservedBytes;
@@ -135,6 +139,16 @@ final class Workspace implements MemoryAccount {
         long marks = allocateRows(rowCount);
         RowLists.clearMarks(marks, rowCount);
         return marks;
+    }
+
+    FusedPass acquireFusedPass() {
+        FusedPass fusedPass = freeFusedPasses.pollLast();
+        return fusedPass == null ? new FusedPass() : fusedPass;
+    }
+
+    void releaseFusedPass(FusedPass fusedPass) {
+        fusedPass.reset();
+        freeFusedPasses.addLast(fusedPass);
     }
 
     /** The caller passes the result to {@link #addRegister} when the stacks are in the state that is to own it. */

@@ -37,6 +37,9 @@ public final class Bitsets {
     static final VectorSpecies<Long> SPECIES = LongVector.SPECIES_PREFERRED;
     static final int VECTOR_BYTES = SPECIES.vectorByteSize();
 
+    /** The JIT compiles the compression and expansion of a vector only for AVX2 and AVX-512. Elsewhere a scalar loop is faster. */
+    static final boolean COMPRESSES_VECTORS = VECTOR_BYTES >= 32 && "amd64".equals(System.getProperty("os.arch"));
+
     private static final int VECTOR_BITS = VECTOR_BYTES * Byte.SIZE;
 
     /** The index of each lane's first bit in a vector. */

@@ -9,6 +9,7 @@ import java.util.function.LongUnaryOperator;
 import jdk.incubator.vector.IntVector;
 import jdk.incubator.vector.LongVector;
 import jdk.incubator.vector.ShortVector;
+import jdk.incubator.vector.VectorMask;
 import jdk.incubator.vector.VectorOperators;
 import jdk.incubator.vector.VectorShape;
 import jdk.incubator.vector.VectorSpecies;
@@ -204,7 +205,19 @@ public final class RowLists {
     public static int retainRows(long rows, long marks, int count, boolean isMarked) {
         int inversion = isMarked ? 0 : 1;
         int keptCount = 0;
-        for (int index = 0; index < count; index++) {
+        int index = 0;
+        for (; Bitsets.COMPRESSES_VECTORS && index <= count - INTS.length(); index += INTS.length()) {
+            long offset = (long) index * Integer.BYTES;
+            VectorMask<Integer> kept = IntVector.fromMemorySegment(
+                            INTS, ADDRESS_SPACE, (marks + offset) & ADDRESS_MASK, ORDER)
+                    .compare(VectorOperators.NE, inversion);
+            IntVector.fromMemorySegment(INTS, ADDRESS_SPACE, (rows + offset) & ADDRESS_MASK, ORDER)
+                    .compress(kept)
+                    .intoMemorySegment(ADDRESS_SPACE, (rows + (long) keptCount * Integer.BYTES) & ADDRESS_MASK, ORDER);
+            IntVector.zero(INTS).intoMemorySegment(ADDRESS_SPACE, (marks + offset) & ADDRESS_MASK, ORDER);
+            keptCount += kept.trueCount();
+        }
+        for (; index < count; index++) {
             Memory.putInt(rows, keptCount & Integer.MAX_VALUE, Memory.getInt(rows, index));
             keptCount += Memory.getInt(marks, index) ^ inversion;
             Memory.putInt(marks, index, 0);
@@ -212,15 +225,35 @@ public final class RowLists {
         return keptCount;
     }
 
-    /** Copies the rows whose offset in their tile has its bit set in {@code bitset}, and returns their count. */
-    public static int selectOffsets(long target, long rows, int count, long bitset) {
-        int keptCount = 0;
+    /** Marks the rows for which {@code filter} has the bit {@code row & rowMask}. */
+    public static void markInFilter(long rows, long marks, int count, long filter, int rowMask) {
+        for (int index = 0; index < count; index++) {
+            Memory.putInt(
+                    marks,
+                    index,
+                    Memory.getInt(marks, index) | Bitsets.getBit(filter, Memory.getInt(rows, index) & rowMask));
+        }
+    }
+
+    /** Copies the rows that {@link #markInFilter} would mark, which should be few, and their indexes. Returns their count. */
+    public static int selectInFilter(long subset, long indexes, long rows, int count, long filter, int rowMask) {
+        int subsetCount = 0;
         for (int index = 0; index < count; index++) {
             int row = Memory.getInt(rows, index);
-            Memory.putInt(target, keptCount & Integer.MAX_VALUE, row);
-            keptCount += Bitsets.getBit(bitset, (char) row);
+            if (Bitsets.getBit(filter, row & rowMask) != 0) {
+                Memory.putInt(subset, subsetCount, row);
+                Memory.putInt(indexes, subsetCount++, index);
+            }
         }
-        return keptCount;
+        return subsetCount;
+    }
+
+    /** Adds each of {@code count} marks to the mark of {@code target} at its index. */
+    public static void copyMarks(long target, long indexes, long marks, int count) {
+        for (int position = 0; position < count; position++) {
+            int index = Memory.getInt(indexes, position);
+            Memory.putInt(target, index, Memory.getInt(target, index) | Memory.getInt(marks, position));
+        }
     }
 
     /** Keeps one copy of each row, and returns the new count. {@code allocator} returns the address of that many bytes, for a hash table. */

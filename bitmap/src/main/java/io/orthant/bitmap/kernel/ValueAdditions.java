@@ -15,8 +15,7 @@ import jdk.incubator.vector.VectorSpecies;
 
 /** Adds {@link ValueArrays} to one 32-bit sum per row. */
 public final class ValueAdditions {
-    /** The JIT compiles the expansion of a vector only for AVX2 and AVX-512. Elsewhere a scalar loop is faster. */
-    public static final boolean IS_SUPPORTED = INTS.length() >= 8 && "amd64".equals(System.getProperty("os.arch"));
+    public static final boolean IS_SUPPORTED = Bitsets.COMPRESSES_VECTORS;
 
     private static final long LANE_MASK = (1L << INTS.length()) - 1;
 

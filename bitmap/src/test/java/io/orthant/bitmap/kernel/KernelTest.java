@@ -134,6 +134,30 @@ class KernelTest {
         }
     }
 
+    @Test
+    void retainsTheMarkedOrUnmarkedRowsOfAnyCount() {
+        long rows = allocateBitset();
+        long marks = allocateBitset();
+        for (int count = 0; count <= 70; count++) {
+            for (int keptMark = 0; keptMark <= 1; keptMark++) {
+                int[] drawnMarks = random.ints(count, 0, 2).toArray();
+                Memory.write(rows, IntStream.rangeClosed(0, count).toArray(), 0, count + 1);
+                Memory.write(marks, drawnMarks, 0, count);
+                int mark = keptMark;
+
+                int keptCount = RowLists.retainRows(rows, marks, count, mark == 1);
+
+                assertThat(IntStream.range(0, keptCount).map(index -> Memory.getInt(rows, index)))
+                        .containsExactlyElementsOf(IntStream.range(0, count)
+                                .filter(index -> drawnMarks[index] == mark)
+                                .boxed()
+                                .toList());
+                assertThat(Memory.getInt(rows, count)).isEqualTo(count);
+                assertThat(Bitsets.count(marks)).isZero();
+            }
+        }
+    }
+
     private long allocateBitset() {
         long bitset = scratch.allocate(Bitsets.BYTES);
         Bitsets.clear(bitset, 1);
