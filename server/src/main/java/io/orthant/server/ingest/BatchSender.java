@@ -10,6 +10,7 @@ import io.orthant.server.coordinator.write.protocol.WriteOptions;
 import io.orthant.server.ingest.batch.ImportBatch;
 import io.orthant.server.ingest.batch.ImportOptions;
 import io.orthant.server.replica.range.ImportLanes;
+import io.orthant.server.rpc.Backoff;
 import io.orthant.server.runtime.Account;
 import io.orthant.server.runtime.EventLoop;
 import java.util.ArrayDeque;
@@ -24,7 +25,7 @@ import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Writes batches with a few in flight, and blocks while the cluster pushes back. Batches in flight may apply in any order,
+ * Writes batches with a few in flight, or one while updates overload the cluster, and blocks while the cluster pushes back. Batches in flight may apply in any order,
  * so they overlap only if they commute: all add, or all remove. Puts and assignments do both. One thread at a time may call it.
  */
 final class BatchSender {
@@ -33,7 +34,8 @@ final class BatchSender {
     /** Fits the memory of one import, with the parts that the batches are cut into. */
     private static final int MAX_IN_FLIGHT_BYTES = 6 << 20;
 
-    private static final long OVERLOAD_PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+    private static final Backoff OVERLOAD_BACKOFF =
+            new Backoff(TimeUnit.MILLISECONDS.toNanos(20), TimeUnit.MILLISECONDS.toNanos(160));
 
     /** Makes the updates of one batch durable, and returns the number of skipped pairs of unknown users. */
     interface BatchWriter {
@@ -99,7 +101,7 @@ final class BatchSender {
                 removalTags.add(update.getTag());
             }
         }
-        while (pendingBatches.size() >= MAX_IN_FLIGHT_COUNT
+        while (pendingBatches.size() >= (writes.isOverloaded() ? 1 : MAX_IN_FLIGHT_COUNT)
                 || getPendingBytes() >= MAX_IN_FLIGHT_BYTES
                 || (!pendingBatches.isEmpty()
                         && !batch.commutesWith(pendingBatches.getLast().batch()))) {
@@ -113,6 +115,7 @@ final class BatchSender {
                         batch,
                         writer,
                         sentCount++,
+                        0,
                         loop.getNanoTime() + options.write().timeout().toNanos())));
     }
 
@@ -229,18 +232,21 @@ final class BatchSender {
 
     /** Repeats a batch that was refused as a whole; the coordinator retries everything else itself. */
     private CompletableFuture<Long> submitBatch(
-            ImportBatch batch, BatchWriter writer, long batchIndex, long deadlineNanos) {
+            ImportBatch batch, BatchWriter writer, long batchIndex, int refusalCount, long deadlineNanos) {
         return checkConnection()
                 .thenCompose(_ -> writer.writeBatch(batch.updates(), batchIndex))
                 .exceptionallyCompose(failure -> {
                     if (OrthantException.from(failure).getCode() != ErrorCode.OVERLOADED
                             || isEvicted
+                            || Importer.lacksDiskSpace(OrthantException.from(failure))
                             || loop.getNanoTime() - deadlineNanos >= 0) {
                         return CompletableFuture.failedFuture(failure);
                     }
                     CompletableFuture<Void> pause = new CompletableFuture<>();
-                    loop.execute(() -> loop.schedule(OVERLOAD_PAUSE_NANOS, () -> pause.complete(null)));
-                    return pause.thenCompose(_ -> submitBatch(batch, writer, batchIndex, deadlineNanos));
+                    loop.execute(() ->
+                            loop.schedule(OVERLOAD_BACKOFF.getDelayNanos(refusalCount), () -> pause.complete(null)));
+                    return pause.thenCompose(
+                            _ -> submitBatch(batch, writer, batchIndex, refusalCount + 1, deadlineNanos));
                 });
     }
 }

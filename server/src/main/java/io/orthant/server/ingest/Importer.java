@@ -12,6 +12,7 @@ import io.orthant.client.api.ImportResponse;
 import io.orthant.server.coordinator.tags.TagCoordinator;
 import io.orthant.server.coordinator.write.WriteCoordinator;
 import io.orthant.server.coordinator.write.protocol.WriteOptions;
+import io.orthant.server.coordinator.write.protocol.WriteResult;
 import io.orthant.server.ingest.batch.ImportBatch;
 import io.orthant.server.ingest.batch.ImportOptions;
 import io.orthant.server.ingest.batch.InvalidImportException;
@@ -305,6 +306,10 @@ public final class Importer {
         };
     }
 
+    static boolean lacksDiskSpace(OrthantException error) {
+        return error.getDetail().startsWith(WriteResult.LOW_DISK_CLAUSE);
+    }
+
     /** Returns the error of the whole import, given that of one of its steps. */
     static OrthantException translateError(OrthantException e, BatchSender sender) {
         if (sender.hasStartedCommit()) {
@@ -337,9 +342,12 @@ public final class Importer {
                 .findFirst()
                 .map(range -> " for IDs " + IdInterval.ofHalfOpen(range.fromId(), range.toId()))
                 .orElse("");
+        String otherCause = lacksDiskSpace(error)
+                ? WriteResult.LOW_DISK_CLAUSE + ". No acknowledgement"
+                : "no acknowledgement within timeout_ms";
         return new OrthantException(
                 isUnavailable ? ErrorCode.RANGE_UNAVAILABLE : ErrorCode.TIMEOUT,
-                (isUnavailable ? "no leader with a majority" : "no acknowledgement within timeout_ms") + location + "; "
+                (isUnavailable ? "no leader with a majority" : otherCause) + location + "; "
                         + sender.describeProgress(),
                 sender.getFailedRanges(error.getFailedRanges()),
                 error);

@@ -25,6 +25,10 @@ public enum MemoryUse {
     HTTP_HEADERS(Rank.REQUESTS, 128, 32),
     /** The writes that entered at this node. Each is on the heap whole and in parts. */
     WRITES(Rank.REQUESTS, 32, 8, 2, 0, Long.MAX_VALUE),
+    /** Those above 256 KiB, which thus cannot take the guarantee of the others. */
+    BULK_WRITES(Rank.REQUESTS, 0, 16, 2, 0, Long.MAX_VALUE),
+    /** Batches of imports that wait for a range. They were bulk writes, and their range gets no further ones. */
+    STALLED_WRITES(Rank.REQUESTS, 0, 16, 2, 0, Long.MAX_VALUE),
     /** With one pool, nodes that are full of their own writes would refuse to relay each other's. */
     RELAYED_WRITES(Rank.REQUESTS, 64, 16, 2, 0, Long.MAX_VALUE),
     /** Each part of a write repeats the tag names, so the parts can be many times as large as the write. */

@@ -110,7 +110,7 @@ class DegradedNodeTest extends AdmissionFixture {
         assertThat(proposeOnce(createUpdate(UpdateBatch.Kind.ADD))).isEqualTo(Outcome.DONE);
 
         fillDisk("n3");
-        assertThat(proposeOnce(createUpdate(UpdateBatch.Kind.ADD))).isEqualTo(Outcome.LOW_DISK);
+        assertThat(proposeOnce(createUpdate(UpdateBatch.Kind.ADD))).isEqualTo(Outcome.READ_ONLY);
         assertThat(proposeOnce(createUpdate(UpdateBatch.Kind.DELETE_USERS))).isEqualTo(Outcome.DONE);
 
         getDisk("n3").clearFaults();

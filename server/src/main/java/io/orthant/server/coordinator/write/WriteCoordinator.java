@@ -34,14 +34,18 @@ import io.orthant.server.replica.streams.StreamTable;
 import io.orthant.server.replica.tags.TagStep;
 import io.orthant.server.rpc.FailureDetector;
 import io.orthant.server.runtime.Environment;
+import io.orthant.server.runtime.MemoryPool;
 import io.orthant.server.runtime.MemoryUse;
 import io.orthant.server.runtime.Workers;
 import io.orthant.server.trace.Stage;
 import io.orthant.server.transport.Transport;
 import java.time.Duration;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -89,13 +93,14 @@ public final class WriteCoordinator {
             int relayNodeCount) {
         this.environment = environment;
         this.view = view;
-        budget = new WriteBudget(environment.getPool(MemoryUse.WRITES));
+        budget = new WriteBudget(environment.getPool(MemoryUse.WRITES), environment.getPool(MemoryUse.BULK_WRITES));
         producers = new ProducerPool(environment);
         PeerMonitor peers = new PeerMonitor(environment.loop(), detector);
         RelaySelector relays = new RelaySelector(environment.loop(), view, peers, relayNodeCount);
         admission = new UpdateAdmission(environment, transport, view, peers, relays);
         dispatcher = new WriteDispatcher(environment, transport, view, peers, relays);
-        WriteBudget relayBudget = new WriteBudget(environment.getPool(MemoryUse.RELAYED_WRITES));
+        MemoryPool relayMemory = environment.getPool(MemoryUse.RELAYED_WRITES);
+        WriteBudget relayBudget = new WriteBudget(relayMemory, relayMemory);
         service = new WriteService(environment, transport, replicas, dispatcher, relayBudget);
         pairCounter = Counter.builder("orthant.write.pairs")
                 .description("Pairs in acknowledged requests that entered at this node")
@@ -160,13 +165,19 @@ public final class WriteCoordinator {
     }
 
     /** Throws {@code overloaded} if {@link #update} would most likely fail with it, which saves parsing the request. */
-    public void checkCapacity(long waitedNanos) {
-        if (admission.refusesUnparsed(waitedNanos)) {
+    public void checkCapacity(long waitedNanos, Supplier<OptionalLong> firstUserFinder) {
+        if (admission.refusesUnparsed(waitedNanos)
+                || (isOverloaded() && firstUserFinder.get().stream().anyMatch(admission::refusesUser))) {
             throw createDelayError();
         }
     }
 
-    /** Like {@link #update}, for one of the batches that share the producer and sequence of an import. An import has few batches in flight and so slows down by itself, instead of being refused. */
+    /** Returns whether updates get 429 for lack of capacity. */
+    public boolean isOverloaded() {
+        return admission.isOverloaded();
+    }
+
+    /** Like {@link #update}, for one of the batches that share the producer and sequence of an import. It is refused only while earlier batches wait for one of its ranges. */
     public CompletableFuture<Long> importBatch(UpdateBatch batch, long batchIndex, WriteOptions options) {
         String producerId = options.producerId();
         return update(
@@ -182,9 +193,9 @@ public final class WriteCoordinator {
     }
 
     private CompletableFuture<WriteResult> update(
-            UpdateBatch batch, WriteOptions options, ProducerPool.@Nullable Producer lane, boolean needsPermit) {
+            UpdateBatch batch, WriteOptions options, ProducerPool.@Nullable Producer lane, boolean isClientUpdate) {
         long pairCount = batch.getPairCount();
-        return submit(new Operation.Update(batch.getBytes()), options, lane, needsPermit ? batch : null)
+        return submit(new Operation.Update(batch.getBytes()), options, lane, isClientUpdate)
                 .thenApply(result -> {
                     pairCounter.increment((double) pairCount);
                     return result;
@@ -252,18 +263,15 @@ public final class WriteCoordinator {
     }
 
     private CompletableFuture<WriteResult> submit(Operation operation, WriteOptions options) {
-        return submit(operation, options, null, null);
+        return submit(operation, options, null, false);
     }
 
     /**
      * @param lane replaces the producer and sequence of {@code options}, unless it is null
-     * @param admittedBatch the batch of {@code operation} if it needs a permit, and otherwise null
+     * @param isClientUpdate whether {@code operation} is an update that is no part of an import
      */
     private CompletableFuture<WriteResult> submit(
-            Operation operation,
-            WriteOptions options,
-            ProducerPool.@Nullable Producer lane,
-            @Nullable UpdateBatch admittedBatch) {
+            Operation operation, WriteOptions options, ProducerPool.@Nullable Producer lane, boolean isClientUpdate) {
         long charge = WriteBudget.computeCharge(operation);
         int byteCount = WriteBudget.getByteCount(operation);
         if (operation.isUpdate() && byteCount > MAX_BATCH_BYTES) {
@@ -283,12 +291,14 @@ public final class WriteCoordinator {
         if (!budget.tryReserve(charge)) {
             return CompletableFuture.failedFuture(createOverloadError(budget.getReservedBytes() + " bytes of writes"));
         }
+        AtomicLong heldCharge = new AtomicLong(charge);
+        Runnable releaseBudget = () -> budget.release(heldCharge.getAndSet(0));
         CompletableFuture<WriteResult> future = new CompletableFuture<>();
         long deadlineNanos =
                 environment.loop().getNanoTime() + options.timeout().toNanos();
         Consumer<@Nullable Permit> starter = permit -> {
             if (permit == null) {
-                budget.release(charge);
+                releaseBudget.run();
                 future.completeExceptionally(createDelayError());
                 return;
             }
@@ -297,14 +307,14 @@ public final class WriteCoordinator {
                     : lane != null ? lane : new ProducerPool.Producer(options.producerId(), options.sequence());
             if (producer == null) {
                 permit.release(Completion.OTHER);
-                budget.release(charge);
+                releaseBudget.run();
                 future.completeExceptionally(createOverloadError("too many writes without a producer_id"));
                 return;
             }
             Write write = new Write(IdInterval.ALL, producer.id(), producer.sequence(), operation);
             options.trace().endStage(Stage.ADMISSION, environment.loop().getNanoTime());
             dispatcher.submitWrite(write, 0, deadlineNanos, permit, options.trace(), result -> {
-                budget.release(charge);
+                releaseBudget.run();
                 if (options.producerId() == null) {
                     producers.releaseProducer(producer);
                 }
@@ -315,12 +325,17 @@ public final class WriteCoordinator {
                 }
             });
         };
+        byte[] batch = operation.findBatch();
+        boolean isStream = operation instanceof Operation.Ingest;
         environment.loop().execute(() -> {
-            if (admittedBatch == null || !view.isReady()) {
-                starter.accept(
-                        operation.isUpdate() ? admission.createStreamPermit() : Permit.createUntracked(0, _ -> {}));
+            if (batch == null
+                    || !view.isReady()
+                    || !(operation.isUpdate() || operation instanceof Operation.ChangeTags)) {
+                starter.accept(Permit.createUntracked(0, _ -> {}));
+            } else if (isClientUpdate || isStream) {
+                admission.acquirePermit(UpdateBatch.wrap(batch), charge, isStream, deadlineNanos, starter);
             } else {
-                admission.acquirePermit(admittedBatch, charge, deadlineNanos, starter);
+                admission.acquireImportPermit(UpdateBatch.wrap(batch), charge, releaseBudget, starter);
             }
         });
         return future;

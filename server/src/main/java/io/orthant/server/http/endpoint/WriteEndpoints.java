@@ -28,6 +28,7 @@ import io.orthant.server.http.exchange.Endpoint.Input;
 import io.orthant.server.http.exchange.Request;
 import io.orthant.server.http.parameter.Field;
 import io.orthant.server.http.parameter.Fields;
+import io.orthant.server.http.parameter.FirstUserId;
 import io.orthant.server.http.parameter.Parameters;
 import io.orthant.server.http.parameter.Updates;
 import io.orthant.server.ingest.Importer;
@@ -81,7 +82,8 @@ public final class WriteEndpoints {
     public List<Endpoint> listEndpoints() {
         return List.of(
                 createWrite("/updates", Input.BULK_JSON, Execution.INLINE, this::applyUpdates, updatesField)
-                        .withCapacityCheck(writes::checkCapacity),
+                        .withCapacityCheck((body, waitedNanos) -> writes.checkCapacity(
+                                waitedNanos, () -> FirstUserId.findPosition(body, idScheme.get()))),
                 createWrite(
                         "/users/delete",
                         Input.BULK_JSON,

@@ -1,5 +1,6 @@
 package io.orthant.server.http.exchange;
 
+import io.netty.buffer.ByteBuf;
 import io.netty.handler.codec.http.HttpMethod;
 import io.orthant.server.http.parameter.Field;
 import io.orthant.server.http.parameter.Fields;
@@ -8,7 +9,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.LongConsumer;
+import java.util.function.ObjLongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,8 +31,11 @@ public record Endpoint(
     public interface Handler {
         CompletableFuture<?> handleRequest(Request request) throws IOException;
 
-        /** Throws {@code overloaded} if a large body, which has waited {@code waitedNanos} for a worker, is not worth parsing. */
-        default void checkCapacity(long waitedNanos) {}
+        /**
+         * Throws {@code overloaded} if a large {@code body}, which has waited {@code waitedNanos} for a worker, is not worth parsing. It is called
+         * before the body arrives too, with an empty one.
+         */
+        default void checkCapacity(ByteBuf body, long waitedNanos) {}
     }
 
     /** Where a request's content is. */
@@ -91,7 +95,7 @@ public record Endpoint(
     }
 
     /** Returns this endpoint with {@code check} as its {@link Handler#checkCapacity}. */
-    public Endpoint withCapacityCheck(LongConsumer check) {
+    public Endpoint withCapacityCheck(ObjLongConsumer<ByteBuf> check) {
         return new Endpoint(method, path, role, input, fields, execution, new Handler() {
             @Override
             public CompletableFuture<?> handleRequest(Request request) throws IOException {
@@ -99,8 +103,8 @@ public record Endpoint(
             }
 
             @Override
-            public void checkCapacity(long waitedNanos) {
-                check.accept(waitedNanos);
+            public void checkCapacity(ByteBuf body, long waitedNanos) {
+                check.accept(body, waitedNanos);
             }
         });
     }

@@ -1,6 +1,7 @@
 package io.orthant.server.http.exchange;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpMethod;
@@ -129,7 +130,7 @@ public final class EndpointRouter {
                         endpoint.getName() + " takes its parameters in the JSON body, not in the query string");
             }
             if (HttpUtil.getContentLength(head, 0L) > Request.SMALL_REQUEST_BYTES) {
-                endpoint.handler().checkCapacity(0);
+                endpoint.handler().checkCapacity(Unpooled.EMPTY_BUFFER, 0);
             }
         } else if (endpoint.input() != Endpoint.Input.NONE) {
             request.setParameters(Parameters.parseQuery(decodeQuery(uri), endpoint.fields()));
@@ -189,7 +190,7 @@ public final class EndpointRouter {
                 .thenApplyAsync(
                         queuedNanos -> {
                             if (body.readableBytes() > Request.SMALL_REQUEST_BYTES) {
-                                endpoint.handler().checkCapacity(System.nanoTime() - queuedNanos);
+                                endpoint.handler().checkCapacity(body, System.nanoTime() - queuedNanos);
                             }
                             return accessControl.guardResult(request, endpoint, runHandler(request, endpoint, body));
                         },

@@ -35,7 +35,7 @@ public final class Parameters {
     /** Twice the longest expression. Jackson's own limit would let one string take 40 MB while it is read. */
     private static final int MAX_STRING_CHARS = 2 << 20;
 
-    private static final JsonFactory FACTORY = JsonFactory.builder()
+    static final JsonFactory FACTORY = JsonFactory.builder()
             .streamReadConstraints(StreamReadConstraints.builder()
                     .maxStringLength(MAX_STRING_CHARS)
                     .build())

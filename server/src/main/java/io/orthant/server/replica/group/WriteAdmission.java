@@ -103,7 +103,7 @@ final class WriteAdmission {
             return Outcome.STALE_SEQUENCE;
         }
         if (limits.isDiskLow() && needsDiskSpace(write.operation())) {
-            return Outcome.LOW_DISK;
+            return write.operation().isUpdate() && needsFullDisk() ? Outcome.READ_ONLY : Outcome.LOW_DISK;
         }
         if (leader.isTransferring()
                 || awaitsErasureLog(write.operation())
@@ -175,9 +175,11 @@ final class WriteAdmission {
         if (batch == null) {
             return isSave(operation);
         }
-        return batch.length > MemoryBudget.SMALL_ENTRY_BYTES
-                || (memory.getLimitExchange().needsFullDisk(term.raft().getLog().getLatestConfiguration(), leader)
-                        && !hasOnlyDeletions(batch));
+        return batch.length > MemoryBudget.SMALL_ENTRY_BYTES || (needsFullDisk() && !hasOnlyDeletions(batch));
+    }
+
+    private boolean needsFullDisk() {
+        return memory.getLimitExchange().needsFullDisk(term.raft().getLog().getLatestConfiguration(), leader);
     }
 
     private static boolean hasOnlyDeletions(byte[] batch) {

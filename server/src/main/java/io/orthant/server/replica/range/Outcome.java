@@ -21,5 +21,7 @@ public enum Outcome {
     /** Not applied: the write creates tags, and a replica's node has no heap for their names. */
     TAG_LIMIT,
     /** Not applied: it is a bulk write, and a replica's disk is nearly full. A retry may succeed. */
-    LOW_DISK
+    LOW_DISK,
+    /** Not applied: it is an update, and every quorum needs a full disk. That lasts until an operator acts. */
+    READ_ONLY
 }

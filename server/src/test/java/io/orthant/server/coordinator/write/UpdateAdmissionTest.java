@@ -3,12 +3,14 @@ package io.orthant.server.coordinator.write;
 import static io.orthant.server.coordinator.write.FakeCluster.RANGE_SIZE;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.orthant.bitmap.ids.IdSet;
 import io.orthant.bitmap.ids.UpdateBatch;
 import io.orthant.client.ErrorCode;
 import io.orthant.client.OrthantException;
+import io.orthant.client.api.StreamChange;
 import io.orthant.server.coordinator.write.FakeCluster.FakeRange;
 import io.orthant.server.coordinator.write.protocol.WriteMessages;
 import io.orthant.server.coordinator.write.protocol.WriteOptions;
@@ -19,6 +21,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
@@ -33,6 +36,8 @@ class UpdateAdmissionTest {
     private static final int RANGE_COUNT = 12;
     private static final long[] ALL_RANGES = LongStream.range(0, RANGE_COUNT).toArray();
     private static final int CAPACITY = 100;
+    /** Gives each of four entry nodes enough requests to see a trend. */
+    private static final int HIGH_CAPACITY = 500;
 
     /** The outcomes of the requests that were sent in one phase. */
     private static final class Outcomes {
@@ -73,6 +78,112 @@ class UpdateAdmissionTest {
         recovery.assertAllSucceeded(CAPACITY, 100);
         assertThat(cluster.getRange(0).proposalCount)
                 .isEqualTo(onset.successMillis.size() + overload.successMillis.size() + CAPACITY);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false, 2", "false, 5", "true, 2", "true, 5"})
+    void steepOverloadIsRefusedBeforeItsQueueReachesTwoSeconds(boolean usesRelays, int factor) {
+        startCluster(usesRelays);
+        cluster.getRange(0).serviceNanos = MILLISECONDS.toNanos(1000 / HIGH_CAPACITY);
+        var _ = scheduleLoad(0, 5, HIGH_CAPACITY / 2, ALL_RANGES);
+        Outcomes onset = scheduleLoad(5, 4, factor * HIGH_CAPACITY, ALL_RANGES);
+        simulation.runFor(Duration.ofSeconds(12));
+
+        assertThat(Collections.max(onset.refusalMillis)).isLessThan(1400);
+        assertThat(Collections.max(onset.successMillis)).isLessThan(1800);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void burstAndShortLossOfThroughputRefuseNothing(boolean usesRelays) {
+        startCluster(usesRelays);
+        FakeRange range = cluster.getRange(0);
+        range.serviceNanos = MILLISECONDS.toNanos(1000 / HIGH_CAPACITY);
+        Outcomes outcomes = scheduleLoad(0, 20, HIGH_CAPACITY / 2, ALL_RANGES);
+        simulation.runFor(Duration.ofSeconds(5));
+        range.serviceNanos *= 6;
+        simulation.runFor(Duration.ofSeconds(1));
+        range.serviceNanos /= 6;
+        simulation.runFor(Duration.ofSeconds(6));
+        for (int index = 0; index < 3 * HIGH_CAPACITY / 2; index++) {
+            sendUpdate(createBatch(ALL_RANGES), outcomes);
+        }
+        simulation.runFor(Duration.ofSeconds(10));
+
+        outcomes.assertAllSucceeded(23 * HIGH_CAPACITY / 2, 2500);
+    }
+
+    /** Each of 1,000 partitions sends its next request once the last has ended. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void streamsThatCatchUpTakeOnlyTheSpareCapacity(boolean usesRelays) {
+        startCluster(usesRelays);
+        FakeRange range = cluster.getRange(0);
+        range.serviceNanos = MILLISECONDS.toNanos(1000 / HIGH_CAPACITY);
+        for (int index = 0; index < 1000; index++) {
+            sendStreamRequests(entries.get(index % entries.size()));
+        }
+        Outcomes updates = scheduleLoad(2, 10, HIGH_CAPACITY / 5, ALL_RANGES);
+        simulation.runFor(Duration.ofSeconds(14));
+
+        updates.assertAllSucceeded(2 * HIGH_CAPACITY, 1000);
+        assertThat(range.proposalCount).isGreaterThan(13 * HIGH_CAPACITY);
+    }
+
+    @Test
+    void importOfAStalledRangeLeavesMemoryForImportsOfOthers() {
+        startCluster(false);
+        WriteCoordinator entry = cluster.coordinators.get("n3");
+        cluster.getRange(0).commitNanos = MILLISECONDS.toNanos(60_000);
+        WriteOptions options = WriteOptions.withTimeout(Duration.ofSeconds(60));
+        UpdateBatch stalledBatch = createLargeBatch(0);
+        while (!entry.importBatch(stalledBatch, 0, options).isCompletedExceptionally()) {
+            simulation.runFor(Duration.ofMillis(1));
+        }
+        simulation.runFor(Duration.ofSeconds(3));
+
+        assertThatThrownBy(() -> simulation.awaitResult(entry.importBatch(stalledBatch, 0, options)))
+                .hasMessageContaining("overloaded");
+        assertThat(simulation.awaitResult(entry.importBatch(createLargeBatch(1), 0, options)))
+                .isPositive();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void refusesUnparsedOnlyTheRequestsOfASaturatedRange(boolean usesRelays) {
+        startCluster(usesRelays);
+        WriteCoordinator entry = entries.getFirst();
+        entries = List.of(entry);
+        cluster.getRange(0).serviceNanos = MILLISECONDS.toNanos(1000 / CAPACITY);
+        var _ = scheduleLoad(0, 6, 5 * CAPACITY, 0);
+        simulation.runFor(Duration.ofSeconds(5));
+
+        int refusalCount = 0;
+        for (int index = 0; index < 100; index++) {
+            simulation.runFor(Duration.ofMillis(7));
+            refusalCount += catchThrowable(() -> entry.checkCapacity(0, () -> OptionalLong.of(7))) == null ? 0 : 1;
+            entry.checkCapacity(0, OptionalLong::empty);
+            entry.checkCapacity(0, () -> OptionalLong.of(RANGE_SIZE));
+        }
+        assertThat(refusalCount).isGreaterThan(50);
+    }
+
+    @Test
+    void leaderDropsTheFramesThatExpiredDuringItsPause() {
+        startCluster(false);
+        entries = List.of(cluster.coordinators.get("n3"));
+        var _ = scheduleLoad(0, 1, 1, 0);
+        simulation.runFor(Duration.ofSeconds(1));
+        SimulatedProcess leader = cluster.machines.get("n0").findProcess();
+        leader.pause();
+        var _ = entries.getFirst().update(createBatch(0), WriteOptions.withTimeout(Duration.ofMillis(50)));
+        simulation.runFor(Duration.ofSeconds(1));
+        leader.resume();
+        Outcomes outcomes = scheduleLoad(1, 1, 1, 0);
+        simulation.runFor(Duration.ofSeconds(2));
+
+        outcomes.assertAllSucceeded(1, 100);
+        assertThat(cluster.getRange(0).proposalCount).isEqualTo(2);
     }
 
     /** A stalled range, one with a high latency, and one with a low throughput. */
@@ -149,7 +260,8 @@ class UpdateAdmissionTest {
         int refusalCount = 0;
         for (int index = 0; index < 100; index++) {
             simulation.runFor(Duration.ofMillis(7));
-            refusalCount += catchThrowable(() -> entries.getFirst().checkCapacity(0)) == null ? 0 : 1;
+            refusalCount +=
+                    catchThrowable(() -> entries.getFirst().checkCapacity(0, OptionalLong::empty)) == null ? 0 : 1;
         }
 
         assertThat(refusalCount).isBetween(isStalled ? 0 : 50, isStalled ? 0 : 100);
@@ -161,12 +273,14 @@ class UpdateAdmissionTest {
         WriteCoordinator entry = entries.getFirst();
         long waitedNanos = MILLISECONDS.toNanos(500);
 
-        entry.checkCapacity(waitedNanos);
-        assertThat(catchThrowable(() -> entry.checkCapacity(5 * waitedNanos))).hasMessageContaining("overloaded");
-        assertThat(catchThrowable(() -> entry.checkCapacity(waitedNanos))).hasMessageContaining("overloaded");
-        entry.checkCapacity(0);
+        entry.checkCapacity(waitedNanos, OptionalLong::empty);
+        assertThat(catchThrowable(() -> entry.checkCapacity(5 * waitedNanos, OptionalLong::empty)))
+                .hasMessageContaining("overloaded");
+        assertThat(catchThrowable(() -> entry.checkCapacity(waitedNanos, OptionalLong::empty)))
+                .hasMessageContaining("overloaded");
+        entry.checkCapacity(0, OptionalLong::empty);
         simulation.runFor(Duration.ofSeconds(4));
-        entry.checkCapacity(waitedNanos);
+        entry.checkCapacity(waitedNanos, OptionalLong::empty);
     }
 
     @Test
@@ -251,16 +365,36 @@ class UpdateAdmissionTest {
 
     private Outcomes scheduleLoad(int startSecond, int seconds, int requestsPerSecond, long... rangeIndexes) {
         Outcomes outcomes = new Outcomes();
-        IdSet userIds = IdSet.of(
-                LongStream.of(rangeIndexes).map(index -> index * RANGE_SIZE).toArray());
-        UpdateBatch batch = new UpdateBatch.Builder()
-                .append(UpdateBatch.Kind.ADD, "a", userIds)
-                .build();
+        UpdateBatch batch = createBatch(rangeIndexes);
         for (int index = 0; index < seconds * requestsPerSecond; index++) {
             long delayNanos = startSecond * 1_000_000_000L + index * 1_000_000_000L / requestsPerSecond;
             simulation.schedule(delayNanos, () -> sendUpdate(batch, outcomes));
         }
         return outcomes;
+    }
+
+    private static UpdateBatch createBatch(long... rangeIndexes) {
+        IdSet userIds = IdSet.of(
+                LongStream.of(rangeIndexes).map(index -> index * RANGE_SIZE).toArray());
+        return new UpdateBatch.Builder()
+                .append(UpdateBatch.Kind.ADD, "a", userIds)
+                .build();
+    }
+
+    private static UpdateBatch createLargeBatch(long rangeIndex) {
+        IdSet userIds = IdSet.of(LongStream.range(0, 1000)
+                .map(index -> rangeIndex * RANGE_SIZE + 7 * index)
+                .toArray());
+        UpdateBatch.Builder batch = new UpdateBatch.Builder();
+        while (batch.getByteCount() < 2 << 20) {
+            batch.append(UpdateBatch.Kind.REMOVE, "a", userIds);
+        }
+        return batch.build();
+    }
+
+    private void sendStreamRequests(WriteCoordinator entry) {
+        var _ = entry.changeStreams(List.of(StreamChange.ofRead("s")), createBatch(ALL_RANGES), OPTIONS)
+                .whenComplete((_, _) -> simulation.schedule(MILLISECONDS.toNanos(1), () -> sendStreamRequests(entry)));
     }
 
     private void sendUpdate(UpdateBatch batch, Outcomes outcomes) {

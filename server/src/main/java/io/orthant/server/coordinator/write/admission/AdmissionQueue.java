@@ -30,7 +30,10 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A burst or an election ends before a request has waited for {@link #MAX_WAIT_NANOS}. If one does wait that long, the queue is
  * <em>overloaded</em>, and refuses the excess at once until there has been none for {@link #OVERLOAD_NANOS}. The blocked requests have such a state
- * of their own.
+ * of their own. A steep overload shows sooner, in the {@link QueueTrend}.
+ *
+ * <p>The request of a <em>stream</em> comes from a consumer that waits for it, and that fills any capacity while it catches up. It waits in a queue of its own,
+ * which is never overloaded and gets the room that the others leave, and at least a quarter of the window.
  */
 final class AdmissionQueue {
     /** Under half of an election timeout, since heartbeats may wait in the same queues. */
@@ -49,6 +52,8 @@ final class AdmissionQueue {
     /** An overloaded queue keeps this fraction of the window waiting, so that the window never lacks a request. */
     private static final int OVERLOADED_QUEUE_DIVISOR = 4;
 
+    private static final int STREAM_WINDOW_DIVISOR = 4;
+
     /** Requests in the order of their arrival, and the sum of their costs. */
     private static final class Tickets {
         final SequencedSet<Ticket> members = new LinkedHashSet<>();
@@ -62,6 +67,7 @@ final class AdmissionQueue {
     final class Ticket implements Permit {
         private final Supplier<List<IdInterval>> intervalSupplier;
         private final long cost;
+        private final boolean isStream;
         private final long arrivalNanos = readClock();
         private final long timeoutNanos;
         private final Consumer<@Nullable Permit> callback;
@@ -81,10 +87,12 @@ final class AdmissionQueue {
         private Ticket(
                 Supplier<List<IdInterval>> intervals,
                 long cost,
+                boolean isStream,
                 long timeoutNanos,
                 Consumer<@Nullable Permit> callback) {
             intervalSupplier = intervals;
             this.cost = cost;
+            this.isStream = isStream;
             this.timeoutNanos = timeoutNanos;
             this.callback = callback;
         }
@@ -125,6 +133,10 @@ final class AdmissionQueue {
             return running.equals(state) || bypassing.equals(state) || late.equals(state);
         }
 
+        private Tickets getQueue() {
+            return isStream ? waitingStreams : waiting;
+        }
+
         private List<IdInterval> getIntervals() {
             if (intervals == null) {
                 intervals = intervalSupplier.get();
@@ -142,11 +154,13 @@ final class AdmissionQueue {
             if (state != null) {
                 state.members.remove(this);
                 state.cost -= cost;
+                runningStreamCost -= isStream && state.equals(running) ? cost : 0;
             }
             state = nextState;
             if (state != null) {
                 state.members.add(this);
                 state.cost += cost;
+                runningStreamCost += isStream && state.equals(running) ? cost : 0;
             }
         }
     }
@@ -155,6 +169,7 @@ final class AdmissionQueue {
     private final IntSupplier minWindowCount;
     private final LongSupplier maxBlockedCost;
     private final Tickets waiting = new Tickets();
+    private final Tickets waitingStreams = new Tickets();
     private final Tickets blocked = new Tickets();
     private final Tickets running = new Tickets();
 
@@ -164,7 +179,9 @@ final class AdmissionQueue {
     private final Tickets late = new Tickets();
     private final IntervalCounts lateCounts = new IntervalCounts();
     private final RecentLatency recentLatency = new RecentLatency();
+    private final QueueTrend trend;
     private double windowCost;
+    private long runningStreamCost;
     private long idleLatencyNanos;
 
     private boolean isCheckScheduled;
@@ -172,8 +189,8 @@ final class AdmissionQueue {
     private long lastReadNanos;
     private long pausedNanos;
 
-    /** Until then, a request has recently bypassed the window and met no queue, so the overload is limited to some ranges. */
-    private long bypassEndNanos;
+    /** While the queue is overloaded, the ranges of the running requests at the last check. */
+    private volatile List<IdInterval> runningIntervals = List.of();
 
     private volatile boolean isFull;
 
@@ -189,7 +206,8 @@ final class AdmissionQueue {
         lastReadNanos = now;
         waiting.overloadEndNanos = now;
         blocked.overloadEndNanos = now;
-        bypassEndNanos = now;
+        waitingStreams.overloadEndNanos = now;
+        trend = new QueueTrend(now);
     }
 
     /** Leaves a request that has waited for an election the time to run. */
@@ -197,9 +215,14 @@ final class AdmissionQueue {
         return timeoutNanos - timeoutNanos / 4;
     }
 
-    /** Returns whether a further request would most likely be refused, whichever ranges it affects. Any thread may call it. */
+    /** Returns whether a further request would most likely be refused if it affected all ranges. Any thread may call it. */
     boolean isFull() {
         return isFull;
+    }
+
+    /** Returns the ascending bounds of the ranges for which a further request would most likely be refused. Any thread may call it. */
+    List<IdInterval> getSaturatedIntervals() {
+        return isFull ? runningIntervals : List.of();
     }
 
     /**
@@ -208,14 +231,24 @@ final class AdmissionQueue {
      * @param intervals the ascending bounds of the ranges that the request affects; only an overload or a late request needs them
      */
     Ticket submitRequest(
-            Supplier<List<IdInterval>> intervals, long cost, long timeoutNanos, Consumer<@Nullable Permit> callback) {
-        Ticket ticket = new Ticket(intervals, cost, timeoutNanos, callback);
+            Supplier<List<IdInterval>> intervals,
+            long cost,
+            boolean isStream,
+            long timeoutNanos,
+            Consumer<@Nullable Permit> callback) {
+        Ticket ticket = new Ticket(intervals, cost, isStream, timeoutNanos, callback);
         if (isBlocked(ticket)) {
             blockTicket(ticket);
         } else if (waiting.members.isEmpty() && hasRoom()) {
             startTicket(ticket, running);
         } else if (canBypass(ticket)) {
             startTicket(ticket, bypassing);
+        } else if (isStream) {
+            if (waitingStreams.cost > maxBlockedCost.getAsLong() / 2) {
+                refuseTicket(ticket);
+            } else {
+                ticket.moveTo(waitingStreams);
+            }
         } else if (isQueueFull()) {
             refuseExcess(ticket, waiting);
         } else {
@@ -239,15 +272,13 @@ final class AdmissionQueue {
     /** In one round trip, the window doubles if there is no queue delay, and shrinks by the factor that would remove an excess. */
     private void adjustWindow(Ticket ticket, boolean hasSucceeded) {
         long latencyNanos = readClock() - ticket.startNanos;
-        if (bypassing.equals(ticket.state) && latencyNanos < idleLatencyNanos + TARGET_DELAY_NANOS / 2) {
-            bypassEndNanos = readClock() + OVERLOAD_NANOS;
-        }
         long sampleNanos = Math.min(latencyNanos, MAX_IDLE_LATENCY_NANOS);
         if (hasSucceeded && (ticket.hasStartedIdle || sampleNanos < idleLatencyNanos)) {
             idleLatencyNanos += (sampleNanos - idleLatencyNanos) / LATENCY_SAMPLE_DIVISOR;
         }
         if (hasSucceeded) {
             recentLatency.recordSuccess(latencyNanos);
+            trend.recordSuccess(ticket.cost);
         }
         double excessNanos = (double) (Math.max(0, latencyNanos - idleLatencyNanos) - TARGET_DELAY_NANOS);
         double cost = (double) ticket.cost;
@@ -278,7 +309,7 @@ final class AdmissionQueue {
     }
 
     private void updateFullness() {
-        isFull = isQueueFull() && readClock() - bypassEndNanos >= 0;
+        isFull = isQueueFull();
     }
 
     private boolean isBlocked(Ticket ticket) {
@@ -336,8 +367,10 @@ final class AdmissionQueue {
             return;
         }
         isStarting = true;
-        while (!waiting.members.isEmpty() && hasRoom()) {
-            Ticket ticket = waiting.members.getFirst();
+        while (!(waiting.members.isEmpty() && waitingStreams.members.isEmpty()) && hasRoom()) {
+            boolean prefersStream = !waitingStreams.members.isEmpty()
+                    && (double) runningStreamCost < windowCost / STREAM_WINDOW_DIVISOR;
+            Ticket ticket = (prefersStream || waiting.members.isEmpty() ? waitingStreams : waiting).members.getFirst();
             if (isBlocked(ticket)) {
                 blockTicket(ticket);
             } else {
@@ -358,8 +391,13 @@ final class AdmissionQueue {
     private void checkTickets() {
         long now = readClock();
         isCheckScheduled = false;
+        // While the window still grows, the throughput says nothing about the capacity.
+        if (trend.detectOverload(waiting.cost, now)
+                && recentLatency.getNanos() >= idleLatencyNanos + TARGET_DELAY_NANOS / 2) {
+            waiting.overloadEndNanos = now + OVERLOAD_NANOS;
+        }
         boolean hasTickets = false;
-        for (Tickets state : List.of(late, running, bypassing, blocked, waiting)) {
+        for (Tickets state : List.of(late, running, bypassing, blocked, waiting, waitingStreams)) {
             for (Ticket ticket : List.copyOf(state.members)) {
                 hasTickets = true;
                 if (state.equals(ticket.state)) {
@@ -368,6 +406,11 @@ final class AdmissionQueue {
             }
         }
         startWaitingTickets();
+        runningIntervals = isOverloaded(waiting)
+                ? Permit.joinIntervals(running.members.stream()
+                        .flatMap(ticket -> ticket.getIntervals().stream())
+                        .toList())
+                : List.of();
         if (hasTickets) {
             scheduleCheck();
         }
@@ -391,7 +434,7 @@ final class AdmissionQueue {
                 || (isOverloaded(state) && ageNanos > TARGET_DELAY_NANOS)) {
             refuseTicket(ticket);
         } else if (state.equals(blocked) && !isBlocked(ticket)) {
-            ticket.moveTo(waiting);
+            ticket.moveTo(ticket.getQueue());
         }
     }
 }

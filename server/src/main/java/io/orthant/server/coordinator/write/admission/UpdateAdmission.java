@@ -64,13 +64,16 @@ public final class UpdateAdmission {
     private final RelaySelector relays;
     private final AdmissionQueue localQueue;
     private final AdmissionQueue sharedQueue;
-    private final RecentLatency streamLatency = new RecentLatency();
+    private final ImportGate imports;
 
     /** As an entry node. */
     private final Map<Long, RemotePermit> unansweredPermits = new HashMap<>();
 
     /** As the arbiter, oldest first. */
     private final LinkedHashMap<Long, SharedTicket> sharedTickets = new LinkedHashMap<>();
+
+    /** Those of the last request that the arbiter has answered. */
+    private volatile List<IdInterval> arbiterFullIntervals = List.of();
 
     private volatile long arbiterFullEndNanos;
     private volatile long parsingOverloadEndNanos;
@@ -90,6 +93,7 @@ public final class UpdateAdmission {
                 () -> Math.clamp(
                         MIN_TOTAL_WINDOW_COUNT / Math.max(1, view.getNodes().size()), 2, 8),
                 () -> environment.getPool(MemoryUse.WRITES).getLimitBytes() / 2);
+        imports = new ImportGate(loop, environment.getPool(MemoryUse.STALLED_WRITES));
         sharedQueue = new AdmissionQueue(loop, () -> MIN_SHARED_WINDOW_COUNT, () -> Long.MAX_VALUE);
     }
 
@@ -115,6 +119,7 @@ public final class UpdateAdmission {
             arbiterFullEndNanos = loop.getNanoTime() + (reply.isFull() ? ARBITER_FULL_NANOS : 0);
             RemotePermit permit = unansweredPermits.remove(reply.permitId());
             if (permit != null) {
+                arbiterFullIntervals = permit.request.getFootprint().intervals();
                 permit.grant = reply.grant() == null ? permit.grant : reply.grant();
                 permit.request.callback.accept(reply.grant() == null ? null : permit);
             }
@@ -126,16 +131,33 @@ public final class UpdateAdmission {
         long now = loop.getNanoTime();
         long maxWaitNanos =
                 now - parsingOverloadEndNanos < 0 ? OVERLOADED_PARSING_WAIT_NANOS : AdmissionQueue.MAX_WAIT_NANOS;
-        boolean isRefused = waitedNanos > maxWaitNanos || localQueue.isFull() || now - arbiterFullEndNanos < 0;
+        boolean isRefused =
+                waitedNanos > maxWaitNanos || getSaturatedIntervals().contains(IdInterval.ALL);
         if (isRefused) {
             parsingOverloadEndNanos = now + AdmissionQueue.OVERLOAD_NANOS;
         }
         return isRefused;
     }
 
+    /** Returns whether to refuse an update of {@code userId} before the rest of it is parsed. Any thread may call it. */
+    public boolean refusesUser(long userId) {
+        return getSaturatedIntervals().stream()
+                .anyMatch(interval -> interval.firstId() <= userId && userId <= interval.lastId());
+    }
+
+    /** Returns whether updates get 429 for lack of capacity. Any thread may call it. */
+    public boolean isOverloaded() {
+        return localQueue.isFull() || loop.getNanoTime() - arbiterFullEndNanos < 0;
+    }
+
+    private List<IdInterval> getSaturatedIntervals() {
+        return loop.getNanoTime() - arbiterFullEndNanos < 0 ? arbiterFullIntervals : localQueue.getSaturatedIntervals();
+    }
+
     /** Calls {@code callback} once, with null for a refusal. The holder of a permit releases it. */
-    public void acquirePermit(UpdateBatch batch, long cost, long deadlineNanos, Consumer<@Nullable Permit> callback) {
-        Request request = new Request(batch, cost, deadlineNanos, callback);
+    public void acquirePermit(
+            UpdateBatch batch, long cost, boolean isStream, long deadlineNanos, Consumer<@Nullable Permit> callback) {
+        Request request = new Request(batch, cost, isStream, deadlineNanos, callback);
         if (batch.getBytes().length > WriteBudget.BULK_BYTES) {
             long[] firstIds = WriteDispatcher.listFirstIds(view, IdInterval.ALL);
             environment.workers().execute(Workers.Priority.WRITE, () -> {
@@ -158,13 +180,21 @@ public final class UpdateAdmission {
         }
     }
 
-    /** Returns the permit for a batch of an import or a Kafka consumer. They wait for their batches, and so need no admission. */
-    public Permit createStreamPermit() {
-        long startNanos = loop.getNanoTime();
-        return Permit.createUntracked(streamLatency.getNanos(), completion -> {
-            if (completion == Completion.SUCCESS) {
-                streamLatency.recordSuccess(loop.getNanoTime() - startNanos);
-            }
+    /**
+     * Like {@link #acquirePermit}, for a batch of an import. {@code stallListener} runs if the batch becomes stalled, and its {@code cost} is then
+     * no longer the caller's.
+     */
+    public void acquireImportPermit(
+            UpdateBatch batch, long cost, Runnable stallListener, Consumer<@Nullable Permit> callback) {
+        if (!imports.isBlocked(List.of(IdInterval.ALL))) {
+            callback.accept(imports.createPermit(cost, stallListener));
+            return;
+        }
+        long[] firstIds = WriteDispatcher.listFirstIds(view, IdInterval.ALL);
+        environment.workers().execute(Workers.Priority.WRITE, () -> {
+            Footprint footprint = Footprint.measure(batch, firstIds);
+            loop.execute(() -> callback.accept(
+                    imports.isBlocked(footprint.intervals()) ? null : imports.createPermit(cost, stallListener)));
         });
     }
 
@@ -177,6 +207,7 @@ public final class UpdateAdmission {
             AdmissionQueue.Ticket ticket = sharedQueue.submitRequest(
                     request::intervals,
                     request.cost(),
+                    request.isStream(),
                     Math.min(request.timeoutNanos(), MAX_SHARED_TIMEOUT_NANOS),
                     permit -> transport.send(
                             nodeId,
@@ -190,32 +221,8 @@ public final class UpdateAdmission {
     }
 
     /** The ranges that a batch affects. Adjacent ones share an interval. */
-    private record Footprint(List<IdInterval> intervals, int rangeCount) {}
-
-    private final class Request {
-        private final UpdateBatch batch;
-        private final long cost;
-        private final long deadlineNanos;
-        private final Consumer<@Nullable Permit> callback;
-        private @Nullable Footprint footprint;
-
-        Request(UpdateBatch batch, long cost, long deadlineNanos, Consumer<@Nullable Permit> callback) {
-            this.batch = batch;
-            this.cost = cost;
-            this.deadlineNanos = deadlineNanos;
-            this.callback = callback;
-        }
-
-        void submitLocally() {
-            var _ = localQueue.submitRequest(
-                    () -> getFootprint().intervals(), cost, deadlineNanos - loop.getNanoTime(), callback);
-        }
-
-        Footprint getFootprint() {
-            return footprint != null ? footprint : measureFootprint(WriteDispatcher.listFirstIds(view, IdInterval.ALL));
-        }
-
-        Footprint measureFootprint(long[] firstIds) {
+    private record Footprint(List<IdInterval> intervals, int rangeCount) {
+        static Footprint measure(UpdateBatch batch, long[] firstIds) {
             long[] byteCounts = batch.measureParts(firstIds);
             List<IdInterval> intervals = new ArrayList<>();
             for (int index = 0; index < firstIds.length; index++) {
@@ -224,7 +231,42 @@ public final class UpdateAdmission {
                             firstIds[index], index + 1 < firstIds.length ? firstIds[index + 1] : null));
                 }
             }
-            footprint = new Footprint(Permit.joinIntervals(intervals), intervals.size());
+            return new Footprint(Permit.joinIntervals(intervals), intervals.size());
+        }
+    }
+
+    private final class Request {
+        private final UpdateBatch batch;
+        private final long cost;
+        private final boolean isStream;
+        private final long deadlineNanos;
+        private final Consumer<@Nullable Permit> callback;
+        private @Nullable Footprint footprint;
+
+        Request(
+                UpdateBatch batch,
+                long cost,
+                boolean isStream,
+                long deadlineNanos,
+                Consumer<@Nullable Permit> callback) {
+            this.batch = batch;
+            this.cost = cost;
+            this.isStream = isStream;
+            this.deadlineNanos = deadlineNanos;
+            this.callback = callback;
+        }
+
+        void submitLocally() {
+            var _ = localQueue.submitRequest(
+                    () -> getFootprint().intervals(), cost, isStream, deadlineNanos - loop.getNanoTime(), callback);
+        }
+
+        Footprint getFootprint() {
+            return footprint != null ? footprint : measureFootprint(WriteDispatcher.listFirstIds(view, IdInterval.ALL));
+        }
+
+        Footprint measureFootprint(long[] firstIds) {
+            footprint = Footprint.measure(batch, firstIds);
             return footprint;
         }
     }
@@ -259,7 +301,11 @@ public final class UpdateAdmission {
         void sendRequest() {
             unansweredPermits.put(permitId, this);
             sendMessage(new PermitRequest(
-                    permitId, request.getFootprint().intervals(), request.cost, request.deadlineNanos - sentNanos));
+                    permitId,
+                    request.getFootprint().intervals(),
+                    request.cost,
+                    request.deadlineNanos - sentNanos,
+                    request.isStream));
             loop.schedule(2 * PeerMonitor.CHECK_PERIOD_NANOS, this::checkArbiter);
         }
 

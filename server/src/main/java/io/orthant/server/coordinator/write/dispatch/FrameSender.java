@@ -109,7 +109,7 @@ final class FrameSender {
         }
         FrameStream stream = streams.computeIfAbsent(
                 destination, _ -> new FrameStream(environment.random().nextLong()));
-        WriteFrame frame = new WriteFrame(stream.id, stream.frameCount++, proposals, lateAttemptIds);
+        WriteFrame frame = new WriteFrame(stream.id, stream.frameCount++, now, timeoutNanos, proposals, lateAttemptIds);
         long deadlineNanos = lateAttemptIds.isEmpty() ? now + timeoutNanos : Transport.NO_DEADLINE;
         if (!transport.send(destination.nodeId(), destination.lane(), frame, deadlineNanos)) {
             attempts.forEach(unsentAttemptHandler);

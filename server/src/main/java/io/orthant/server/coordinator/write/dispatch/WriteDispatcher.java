@@ -342,6 +342,8 @@ public final class WriteDispatcher {
             failPart(part, Cause.TAG_LIMIT);
         } else if (isCurrent && outcome == Outcome.FENCED) {
             failPart(part, Cause.FENCED);
+        } else if (isCurrent && outcome == Outcome.READ_ONLY) {
+            failPart(part, Cause.READ_ONLY);
         } else if (isCurrent && outcome == Outcome.LOW_DISK) {
             retryPart(part, Cause.LOW_DISK);
         } else if (isCurrent && outcome == Outcome.BUSY) {
@@ -362,7 +364,7 @@ public final class WriteDispatcher {
         } else if (!isCurrent) {
             part.hasUnknownOutcome |=
                     result.hasAcknowledgedPart() || result.failures().stream().anyMatch(Failure::mayApply);
-        } else if (result.isOverloaded()) {
+        } else if (result.isOverloaded() && result.failures().getFirst().cause() != Cause.READ_ONLY) {
             retryPart(part, result.failures().getFirst().cause());
         } else {
             takeOverFailures(part, nodeId, result);

@@ -15,10 +15,12 @@ public final class WriteBudget {
     /** A relay gets a request as one part per range. */
     private static final int PART_OVERHEAD_BYTES = 1 << 10;
 
-    private final MemoryPool pool;
+    private final MemoryPool smallPool;
+    private final MemoryPool bulkPool;
 
-    public WriteBudget(MemoryPool pool) {
-        this.pool = pool;
+    public WriteBudget(MemoryPool smallPool, MemoryPool bulkPool) {
+        this.smallPool = smallPool;
+        this.bulkPool = bulkPool;
     }
 
     public static int getByteCount(Operation operation) {
@@ -42,13 +44,11 @@ public final class WriteBudget {
                         || step instanceof TagStep.StageMembers);
     }
 
-    /** Bulk requests leave half of the budget to small ones. A request above the limit is admitted once load is low. */
+    /** A request above the limit is admitted once load is low. */
     public boolean tryReserve(long charge) {
+        MemoryPool pool = selectPool(charge);
         pool.addBytes(charge);
-        long before = pool.getUsedBytes() - charge;
-        long limitBytes = pool.getLimitBytes();
-        boolean isBulk = charge > BULK_BYTES + REQUEST_OVERHEAD_BYTES;
-        if (charge == 0 || before < limitBytes / 8 || before + charge <= (isBulk ? limitBytes / 2 : limitBytes)) {
+        if (charge == 0 || pool.getUsedBytes() - charge <= pool.getMaxBytes() / 8 || !pool.isOverLimit()) {
             return true;
         }
         release(charge);
@@ -56,10 +56,14 @@ public final class WriteBudget {
     }
 
     public void release(long charge) {
-        pool.addBytes(-charge);
+        selectPool(charge).addBytes(-charge);
     }
 
     public long getReservedBytes() {
-        return pool.getUsedBytes();
+        return smallPool.getUsedBytes() + bulkPool.getUsedBytes();
+    }
+
+    private MemoryPool selectPool(long charge) {
+        return charge > BULK_BYTES + REQUEST_OVERHEAD_BYTES ? bulkPool : smallPool;
     }
 }

@@ -26,9 +26,16 @@ public final class WriteMessages {
      * The parts that one coordinator has for one node.
      *
      * @param streamId random for each sender boot, receiver and lane; {@code frameNumber} counts the frames of a stream
+     * @param sentNanos on the sender's clock; no proposal is awaited for longer than {@code timeoutNanos} from then
      * @param lateAttemptIds attempts of earlier frames; the receiver sends a {@link LostReply} for each that it is not working on
      */
-    public record WriteFrame(long streamId, long frameNumber, List<Proposal> proposals, List<Long> lateAttemptIds) {}
+    public record WriteFrame(
+            long streamId,
+            long frameNumber,
+            long sentNanos,
+            long timeoutNanos,
+            List<Proposal> proposals,
+            List<Long> lateAttemptIds) {}
 
     /**
      * One attempt to apply a part.
@@ -64,11 +71,12 @@ public final class WriteMessages {
     public record LostReply(long attemptId) implements Reply {}
 
     /** Asks the arbiter to admit an update that affects {@code intervals}. {@code permitId} is random. */
-    public record PermitRequest(long permitId, List<IdInterval> intervals, long cost, long timeoutNanos) {}
+    public record PermitRequest(
+            long permitId, List<IdInterval> intervals, long cost, long timeoutNanos, boolean isStream) {}
 
     /**
      * @param grant null for a refusal
-     * @param isFull whether the arbiter would most likely refuse any update now
+     * @param isFull whether the arbiter would most likely refuse another update of the same ranges now
      */
     public record PermitReply(long permitId, @Nullable Grant grant, boolean isFull) {}
 

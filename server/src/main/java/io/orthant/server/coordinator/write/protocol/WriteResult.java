@@ -37,7 +37,9 @@ public record WriteResult(long count, List<byte[]> payloads, boolean hasAcknowle
         /** A restore has closed the range. */
         FENCED,
         TAG_LIMIT,
-        LOW_DISK
+        LOW_DISK,
+        /** Like {@code LOW_DISK}, but waiting for a replica to move is futile. */
+        READ_ONLY
     }
 
     /** @param mayApply false only if every attempt was certainly not sent or was refused */
@@ -51,12 +53,18 @@ public record WriteResult(long count, List<byte[]> payloads, boolean hasAcknowle
         return failures.stream().anyMatch(failure -> failure.cause() == cause);
     }
 
+    private boolean lacksDiskSpace() {
+        return hasCause(Cause.LOW_DISK) || hasCause(Cause.READ_ONLY);
+    }
+
     /** Returns whether backpressure alone stopped the request, before any of it could apply. */
     public boolean isOverloaded() {
         return !hasAcknowledgedPart
                 && !failures.isEmpty()
                 && failures.stream()
-                        .allMatch(failure -> (failure.cause() == Cause.BUSY || failure.cause() == Cause.LOW_DISK)
+                        .allMatch(failure -> (failure.cause() == Cause.BUSY
+                                        || failure.cause() == Cause.LOW_DISK
+                                        || failure.cause() == Cause.READ_ONLY)
                                 && !failure.mayApply());
     }
 
@@ -69,7 +77,7 @@ public record WriteResult(long count, List<byte[]> payloads, boolean hasAcknowle
         if (isOverloaded()) {
             return new OrthantException(
                     ErrorCode.OVERLOADED,
-                    (hasCause(Cause.LOW_DISK) ? LOW_DISK_CLAUSE : "the replicas are at their write limit")
+                    (lacksDiskSpace() ? LOW_DISK_CLAUSE : "the replicas are at their write limit")
                             + "; nothing was applied");
         }
         List<FailedRange> failedRanges = failures.stream()
@@ -103,7 +111,7 @@ public record WriteResult(long count, List<byte[]> payloads, boolean hasAcknowle
             // Not a conflict, which tells a producer that its request is already applied.
             return new OrthantException(ErrorCode.RANGE_UNAVAILABLE, RestoreFence.CLOSED_DETAIL, failedRanges);
         }
-        if (hasCause(Cause.LOW_DISK) && !hasCause(Cause.UNAVAILABLE)) {
+        if (lacksDiskSpace() && !hasCause(Cause.UNAVAILABLE)) {
             return new OrthantException(
                     ErrorCode.TIMEOUT, LOW_DISK_CLAUSE + ". No acknowledgement for IDs " + location, failedRanges);
         }

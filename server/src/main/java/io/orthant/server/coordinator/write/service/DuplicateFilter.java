@@ -1,6 +1,7 @@
 package io.orthant.server.coordinator.write.service;
 
 import java.util.LinkedHashMap;
+import java.util.Objects;
 
 /**
  * Lets each frame through at most once. Otherwise one copy of a frame could be refused, and reported to the client as
@@ -15,9 +16,16 @@ final class DuplicateFilter {
 
         /** Bit {@code i} is set if frame {@code highestNumber - i} has arrived. */
         private long arrivals;
+
+        private final SenderClock clock = new SenderClock();
     }
 
     private final LinkedHashMap<Long, Window> windows = new LinkedHashMap<>(16, 0.75f, true);
+
+    /** {@link #admitFrame} must have seen a frame of the stream just before. */
+    SenderClock getClock(long streamId) {
+        return Objects.requireNonNull(windows.get(streamId)).clock;
+    }
 
     /** Returns whether the frame is certainly new. One that 64 later frames have overtaken counts as lost. */
     boolean admitFrame(long streamId, long frameNumber) {

@@ -2,6 +2,7 @@ package io.orthant.server.coordinator.write.service;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import io.micrometer.core.instrument.Counter;
 import io.orthant.bitmap.IdInterval;
 import io.orthant.bitmap.ids.UpdateBatch;
 import io.orthant.server.coordinator.write.dispatch.Permit;
@@ -60,6 +61,7 @@ public final class WriteService {
     private final WriteBudget budget;
     private final PendingTagRecords pendingRecords;
     private final TagLockQueue tagLocks;
+    private final Counter expiredCounter;
     private final DuplicateFilter duplicates = new DuplicateFilter();
     private final PendingUpdates pendingUpdates = new PendingUpdates();
 
@@ -78,6 +80,9 @@ public final class WriteService {
         this.dispatcher = dispatcher;
         this.budget = budget;
         pendingRecords = new PendingTagRecords(environment.heapBytes(), replicas);
+        expiredCounter = Counter.builder("orthant.write.expired.frames")
+                .description("Frames that arrived after the deadlines of all their writes, and were dropped")
+                .register(environment.metrics());
         tagLocks = new TagLockQueue(loop, pendingRecords);
     }
 
@@ -101,6 +106,13 @@ public final class WriteService {
         }
         if (!lostReplies.isEmpty()) {
             transport.send(senderNodeId, Lane.REPLICATION, new WriteReplies(lostReplies, null));
+        }
+        if (!frame.proposals().isEmpty()
+                && duplicates
+                        .getClock(frame.streamId())
+                        .detectExpiry(frame.sentNanos(), frame.timeoutNanos(), loop.getNanoTime())) {
+            expiredCounter.increment();
+            return;
         }
         FrameReplies replies = new FrameReplies(senderNodeId, frame.proposals().size());
         for (Proposal proposal : frame.proposals()) {
