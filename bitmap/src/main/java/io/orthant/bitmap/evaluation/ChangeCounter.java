@@ -24,8 +24,9 @@ final class ChangeCounter {
     private static final int WAS_MEMBER = 2;
     private static final int BOTH_STATES = IS_MEMBER | WAS_MEMBER;
 
-    /** Keeps the work within a slice. */
+    // These keep the work, which cannot pause, within two slices.
     private static final int MAX_EDITS = 16_384;
+    private static final long MAX_COST = 2 * Costs.SLICE;
 
     /** Each refusal by the estimate lowers it by this factor, so that an outdated one ends. */
     private static final float ESTIMATE_DECAY = 0.9f;
@@ -118,7 +119,7 @@ final class ChangeCounter {
                 ? OptionalLong.empty()
                 : edits.getEditCount() == 0
                         ? OptionalLong.of(0)
-                        : new ChangeCounter(binder, root, plan, edits, startCost + Math.min(Costs.SLICE, scanCost))
+                        : new ChangeCounter(binder, root, plan, edits, startCost + Math.min(MAX_COST, scanCost))
                                 .applyFactors(factors);
         if (rangeEditCount >= MIN_ESTIMATED_EDITS) {
             long cost = change.isEmpty()

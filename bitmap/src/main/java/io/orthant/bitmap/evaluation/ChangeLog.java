@@ -56,6 +56,11 @@ final class ChangeLog extends StoredItem {
 
     private EditPosition position;
 
+    /** The tags that have been replaced or dropped. Their bits are wrong in the histories before the edit {@link #replacementEnd}. */
+    private final long[] replacedMask;
+
+    private long replacementEnd;
+
     /** The log is empty, and starts at {@code position}. */
     ChangeLog(NativeHeap heap, long key, TagBlocks tags, int capacity, EditPosition position, int dictionaryEpoch) {
         super(key);
@@ -66,6 +71,7 @@ final class ChangeLog extends StoredItem {
         this.dictionaryEpoch = dictionaryEpoch;
         firstNumber = position.editCount();
         wordCount = Math.ceilDiv(tags.getTagIds().length, Long.SIZE);
+        replacedMask = new long[wordCount];
         indexesById = new long[tags.getTagIds().length];
         Arrays.setAll(indexesById, index -> (long) tags.getTagId(index) << Integer.SIZE | index);
         Arrays.sort(indexesById);
@@ -135,6 +141,11 @@ final class ChangeLog extends StoredItem {
                 || from.editCount() > to.editCount()) {
             return null;
         }
+        for (int word = 0; word < wordCount && from.editCount() < replacementEnd; word++) {
+            if ((mask[word] & replacedMask[word]) != 0) {
+                return null;
+            }
+        }
         long fromIndex = findEntry(from.editCount());
         int count = (int) (findEntry(to.editCount()) - fromIndex);
         long scratchPosition = workspace.scratch.getPosition();
@@ -191,7 +202,7 @@ final class ChangeLog extends StoredItem {
         return low;
     }
 
-    /** Changes nothing if it returns false or throws. */
+    /** Adds no entry if it returns false or throws. */
     private boolean tryCatchUp(Workspace workspace, RangeVersion version) {
         EditCursor cursor = version.readEditsInOrder(position, tags.getTagIds(), capacity);
         if (cursor == null) {
@@ -200,20 +211,18 @@ final class ChangeLog extends StoredItem {
         long[] numbers = new long[cursor.getEditCount()];
         long[] edits = new long[numbers.length];
         int count = 0;
-        long newFirstNumber = firstNumber;
         while (cursor.next()) {
+            int tagIndex = (int) indexesById[findInsertionPoint(indexesById, cursor.getTagId())];
             switch (cursor.getKind()) {
                 case ADD, REMOVE -> {
-                    long tagIndex = (int) indexesById[findInsertionPoint(indexesById, cursor.getTagId())];
                     numbers[count] = cursor.getNumber();
-                    edits[count++] = tagIndex << Integer.SIZE
+                    edits[count++] = (long) tagIndex << Integer.SIZE
                             | (2L * cursor.getRow() + (cursor.getKind() == EditKind.REMOVE ? 1 : 0));
                 }
                 case VALUE, TOUCHED, CREATED -> {}
-                // The present tags do not tell the histories before such an edit.
                 case UNCHECKED_ADD, UNCHECKED_REMOVE, REPLACED, DROPPED -> {
-                    newFirstNumber = cursor.getNumber() + 1;
-                    count = 0;
+                    replacedMask[tagIndex / Long.SIZE] |= 1L << tagIndex;
+                    replacementEnd = cursor.getNumber() + 1;
                 }
             }
         }
@@ -223,7 +232,6 @@ final class ChangeLog extends StoredItem {
             }
             appendEntries(workspace, version, numbers, Arrays.copyOf(edits, count));
         }
-        firstNumber = Math.max(firstNumber, newFirstNumber);
         position = version.getEditPosition();
         return true;
     }

@@ -7,7 +7,9 @@ import io.orthant.bitmap.kernel.Memory;
 import io.orthant.bitmap.names.TagDictionary;
 import io.orthant.bitmap.storage.RangeVersion;
 import io.orthant.bitmap.storage.Selector;
+import io.orthant.bitmap.storage.TagKey;
 import java.util.List;
+import java.util.function.Function;
 import java.util.function.ObjIntConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -30,15 +32,20 @@ public final class Plan implements Selector {
     private final int partCount;
     private volatile @Nullable ResolvedPlan resolved;
 
-    private Plan(Expression expression) {
-        TermCompiler compiler = new TermCompiler();
+    private Plan(Expression expression, Function<String, TagKey> keyProvider) {
+        TermCompiler compiler = new TermCompiler(keyProvider);
         root = compiler.compileIntersection(expression);
         readsKnownUsers = compiler.readsKnownUsers;
         partCount = compiler.partCount;
     }
 
     public static Plan compile(Expression expression) {
-        return new Plan(expression);
+        return compile(expression, TagKey::of);
+    }
+
+    /** @param keyProvider returns a key of the name, which the caller may share to save its lookups */
+    public static Plan compile(Expression expression, Function<String, TagKey> keyProvider) {
+        return new Plan(expression, keyProvider);
     }
 
     /** Returns whether the result depends on the set of known users, as that of {@code NOT a} does. */

@@ -36,7 +36,7 @@ final class StoredSet extends StoredBitsets {
 
     /**
      * Each tag's edits come in order, so no count leaves the range from 0 to the number of tags. A saturated count does not tell what a
-     * remove leaves, so those rows are counted again.
+     * remove leaves, so those rows are counted again, unless that costs more than a use saves.
      */
     @Override
     boolean applyEdits(Workspace workspace, RangeVersion version, EditCursor edits) {
@@ -48,7 +48,9 @@ final class StoredSet extends StoredBitsets {
                 Memory.putInt(rows, rowCount++, edits.getRow());
             }
         }
-        boolean isKnown = rowCount == 0 || TagProber.areResident(version, tagIds);
+        boolean isKnown = rowCount == 0
+                || ((long) rowCount * tagIds.length * TagProber.BITSET_COST <= Math.max(Costs.UNIT, savedCost)
+                        && TagProber.areResident(version, tagIds));
         if (isKnown) {
             long[] counts = new long[rowCount];
             TagProber.addCounts(workspace, version, tagIds, rows, counts, Long.MAX_VALUE);

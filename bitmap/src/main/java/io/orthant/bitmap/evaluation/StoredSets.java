@@ -78,8 +78,10 @@ public final class StoredSets implements AutoCloseable {
     /** An eviction takes the worst of this many sets. */
     private static final int EXAMINED_SET_COUNT = 32;
 
-    /** Bounds the delay of the counts whose pass builds sets. */
-    private static final int MAX_BUILDS_PER_PASS = 4;
+    /** A pass builds this many sets, and further ones while they cost less than half of its scans. */
+    private static final int MIN_BUILDS_PER_PASS = 4;
+
+    private static final int MAX_CANDIDATES_PER_PASS = 32;
 
     /** The Java heap for the blocks of patterns and tag ranges, and what those take. */
     private static final long MAX_BLOCKS_BYTES =
@@ -438,7 +440,7 @@ public final class StoredSets implements AutoCloseable {
         }
 
         /**
-         * Returns an operation that builds the sets which the scans have made worth storing, the smaller blocks of a group first.
+         * Returns an operation that builds the sets which the scans have made worth storing.
          *
          * @param cost that of the scans
          */
@@ -450,12 +452,15 @@ public final class StoredSets implements AutoCloseable {
             Workspace workspace = binder.pass.workspace;
             Workspace.Mark mark = workspace.createMark();
             Operation[] building = {Operation.FINISHED};
+            long maxCost = workspace.cost + cost / 2;
+            int optionalCount = candidates.size() - MIN_BUILDS_PER_PASS;
             return () -> {
                 if (building[0].advance()) {
                     return true;
                 }
                 workspace.releaseTo(mark);
-                Candidate candidate = candidates.pollLast();
+                Candidate candidate =
+                        candidates.size() > optionalCount || workspace.cost < maxCost ? candidates.pollLast() : null;
                 building[0] = switch (candidate) {
                     case null -> Operation.FINISHED;
                     case Block block -> SetBuilder.start(binder, this, block);
@@ -514,9 +519,14 @@ public final class StoredSets implements AutoCloseable {
         private void addCandidate(Candidate candidate, long score, int digitCount) {
             double minDensity = Math.scalb(admissionDensity, (int) (admissionPeriod - period));
             if (score > minDensity * StoredBitsets.computeBytes(digitCount, version.getTileCount())
-                    && candidates.size() < MAX_BUILDS_PER_PASS
+                    && candidates.size() < MAX_CANDIDATES_PER_PASS
                     && candidates.stream().noneMatch(other -> other.computeHash() == candidate.computeHash())) {
-                candidates.add(candidate);
+                // A column makes the blocks of its tags needless, so it goes first.
+                if (candidate instanceof Family) {
+                    candidates.addLast(candidate);
+                } else {
+                    candidates.addFirst(candidate);
+                }
             }
         }
 

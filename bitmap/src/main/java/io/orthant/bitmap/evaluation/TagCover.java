@@ -8,6 +8,9 @@ import org.jspecify.annotations.Nullable;
  * it then tells the stored sets what each block has saved, or would have saved.
  */
 final class TagCover implements GroupFrame.TagIterator {
+    /** Few counts of a pass share a set, so reading it costs about as much as reading two tags that many share. */
+    private static final long STORED_TILE_COST = 2 * Costs.BITSET_TILE;
+
     private final StoredSets.Reader storedSets;
     private final RangeVersion version;
     private final TagBlocks blocks;
@@ -96,7 +99,7 @@ final class TagCover implements GroupFrame.TagIterator {
             int block = openBlocks[index];
             long cost = costs[blocks.getToIndex(block)] - costs[blocks.getFromIndex(block)];
             long storedCost = StoredSet.countDigits(blocks.getTagCount(block), maxCount)
-                    * (version.getTileCount() * Costs.BITSET_TILE);
+                    * (version.getTileCount() * STORED_TILE_COST);
             if (cost > storedCost) {
                 storedSets.reportBenefit(new StoredSets.Block(blocks, block, maxCount, cost - storedCost), cost);
             }

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.function.Function;
 
 /**
  * Translates an expression into its canonical form. It flattens nested unions and intersections, removes their repeated operands,
@@ -19,6 +20,12 @@ final class TermCompiler {
 
     /** The tags, matchers and terms so far. */
     int partCount;
+
+    private final Function<String, TagKey> keyProvider;
+
+    TermCompiler(Function<String, TagKey> keyProvider) {
+        this.keyProvider = keyProvider;
+    }
 
     Term.Intersection compileIntersection(Expression expression) {
         Factors factors = new Factors();
@@ -58,7 +65,7 @@ final class TermCompiler {
         boolean isUnion = threshold == 1;
         for (Expression operand : operands) {
             switch (operand) {
-                case Expression.Tag tag -> tags.add(TagKey.of(tag.name()));
+                case Expression.Tag tag -> tags.add(keyProvider.apply(tag.name()));
                 case Expression.TagMatcher matcher -> matchers.add(matcher);
                 case Expression.All _ -> {
                     tags.add(TagKey.KNOWN_USERS);

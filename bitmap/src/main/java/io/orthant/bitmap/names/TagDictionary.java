@@ -2,6 +2,7 @@ package io.orthant.bitmap.names;
 
 import io.orthant.bitmap.expression.Expression;
 import java.util.Arrays;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
@@ -77,6 +78,27 @@ public final class TagDictionary {
 
     public int findId(byte[] bytes, int offset, int length) {
         return table.findId(bytes, offset, length, NameTable.computeHash(bytes, offset, length));
+    }
+
+    /** Like {@link #findId} for each of {@code names}, with overlapping cache misses. */
+    public int[] findIds(List<byte[]> names) {
+        NameTable current = table;
+        int[] tagIds = new int[names.size()];
+        for (int fromIndex = 0; fromIndex < tagIds.length; fromIndex += PREFETCH_COUNT) {
+            int toIndex = Math.min(tagIds.length, fromIndex + PREFETCH_COUNT);
+            // Each element holds the hash until its ID replaces it.
+            for (int index = fromIndex; index < toIndex; index++) {
+                tagIds[index] = NameTable.computeHash(names.get(index), 0, names.get(index).length);
+            }
+            // The test keeps the JIT from removing the loads, without a write that all readers would share.
+            if (current.prefetchNames(tagIds, fromIndex, toIndex) == Integer.MIN_VALUE) {
+                Thread.onSpinWait();
+            }
+            for (int index = fromIndex; index < toIndex; index++) {
+                tagIds[index] = current.findId(names.get(index), 0, names.get(index).length, tagIds[index]);
+            }
+        }
+        return tagIds;
     }
 
     /** Returns the name of a tag that a retained version or an open pin has. The caller must not change it. */

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.orthant.bitmap.names.TagDictionary;
 import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A tag name, ordered by code point. It belongs to no node, but remembers its last ID, so that a query looks it up once for all ranges. */
@@ -42,6 +43,17 @@ public final class TagKey implements Comparable<TagKey> {
         TagKey key = new TagKey(dictionary.getName(tagId));
         key.cachedId = epoch << Integer.SIZE | tagId;
         return key;
+    }
+
+    /** Looks up all {@code keys} with overlapping cache misses, so that {@link #findId} knows those that exist. */
+    public static void findIds(TagDictionary dictionary, List<TagKey> keys) {
+        long epoch = dictionary.getEpoch();
+        int[] tagIds = dictionary.findIds(keys.stream().map(TagKey::getName).toList());
+        for (int index = 0; index < tagIds.length; index++) {
+            if (tagIds[index] != TagDictionary.NO_TAG) {
+                keys.get(index).cachedId = epoch << Integer.SIZE | tagIds[index];
+            }
+        }
     }
 
     /** Like {@link TagDictionary#findId}. */

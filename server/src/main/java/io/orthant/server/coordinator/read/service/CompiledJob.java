@@ -5,6 +5,8 @@ import io.orthant.bitmap.evaluation.Plan;
 import io.orthant.bitmap.expression.Expression;
 import io.orthant.bitmap.expression.ExpressionParser;
 import io.orthant.bitmap.expression.TagSet;
+import io.orthant.bitmap.names.TagDictionary;
+import io.orthant.bitmap.storage.TagKey;
 import io.orthant.server.coordinator.read.protocol.CheckedDays;
 import io.orthant.server.coordinator.read.protocol.Computation;
 import io.orthant.server.coordinator.read.protocol.Job;
@@ -12,7 +14,10 @@ import io.orthant.server.coordinator.read.protocol.Operand;
 import io.orthant.server.coordinator.read.protocol.OperationDigest;
 import io.orthant.server.replica.tags.TagVersions;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,7 +25,8 @@ import org.jspecify.annotations.Nullable;
  * so a repeat looks up no name while the {@link TagState} stays the same. Any thread may call it.
  */
 final class CompiledJob {
-    private record Terms(List<Operand> operands, CheckedDays days) {}
+    /** @param keys has the key of each operand that is a name, which the plans share unless the expressions were parsed again */
+    private record Terms(List<Operand> operands, List<@Nullable TagKey> keys, CheckedDays days) {}
 
     /** A range within {@code bounds} has had each operand and day. */
     private record PassedCheck(TagState state, IdInterval bounds) {}
@@ -34,8 +40,9 @@ final class CompiledJob {
     private final List<Plan> plans;
     private final boolean readsKnownUsers;
     private @Nullable Terms terms;
+    private volatile boolean hasUnresolvedNames;
     private volatile @Nullable PassedCheck passedCheck;
-    private volatile @Nullable StateDigest digest;
+    private @Nullable StateDigest digest;
 
     static long estimateBytes(String expression) {
         return BYTES_PER_CHARACTER * expression.length();
@@ -45,14 +52,18 @@ final class CompiledJob {
     CompiledJob(Job job) {
         this.job = job;
         List<Expression> expressions = parseExpressions();
+        Map<String, TagKey> keysByName = new HashMap<>();
         plans = job.getValueCount() == 0
                 ? List.of()
-                : expressions.stream().map(Plan::compile).toList();
+                : expressions.stream()
+                        .map(expression ->
+                                Plan.compile(expression, name -> keysByName.computeIfAbsent(name, TagKey::of)))
+                        .toList();
         // A job without values may pin the versions for a breakdown, whose audience is its first expression.
         readsKnownUsers = plans.isEmpty()
                 ? !expressions.isEmpty() && Plan.compile(expressions.getFirst()).readsKnownUsers()
                 : plans.stream().anyMatch(Plan::readsKnownUsers);
-        terms = listTerms(expressions);
+        terms = listTerms(expressions, keysByName);
     }
 
     /** It may be that of another client. */
@@ -70,6 +81,27 @@ final class CompiledJob {
 
     List<Operand> operands() {
         return getTerms().operands;
+    }
+
+    /** Returns the keys of the {@link #operands}, and null for a pattern or a tag range. */
+    List<@Nullable TagKey> provideKeys(TagDictionary dictionary) {
+        List<@Nullable TagKey> keys = getTerms().keys;
+        resolveNames(dictionary);
+        return keys;
+    }
+
+    /** Looks the names up together and once, instead of one by one in each of the ranges that start at the same time. */
+    void resolveNames(TagDictionary dictionary) {
+        if (hasUnresolvedNames) {
+            synchronized (this) {
+                if (hasUnresolvedNames && terms != null) {
+                    TagKey.findIds(
+                            dictionary,
+                            terms.keys.stream().filter(Objects::nonNull).toList());
+                }
+                hasUnresolvedNames = false;
+            }
+        }
     }
 
     CheckedDays days() {
@@ -91,7 +123,7 @@ final class CompiledJob {
     }
 
     /** Returns the digest on a version with {@code state} and {@code versions}. The job must read no staged copy. */
-    OperationDigest getDigest(TagState state, TagVersions versions) {
+    synchronized OperationDigest getDigest(TagState state, TagVersions versions) {
         StateDigest known = digest;
         if (known == null || !known.state.equals(state)) {
             known = new StateDigest(state, DigestBuilder.computeDigest(this, versions, versions));
@@ -125,7 +157,7 @@ final class CompiledJob {
 
     private synchronized Terms getTerms() {
         if (terms == null) {
-            terms = listTerms(parseExpressions());
+            terms = listTerms(parseExpressions(), Map.of());
         }
         return terms;
     }
@@ -134,8 +166,17 @@ final class CompiledJob {
         return job.getExpressions().stream().map(ExpressionParser::parse).toList();
     }
 
-    private Terms listTerms(List<Expression> expressions) {
+    private Terms listTerms(List<Expression> expressions, Map<String, TagKey> keysByName) {
         List<Operand> operands = Operand.listAll(expressions);
-        return new Terms(operands, job.operandCount() > operands.size() ? CheckedDays.of(operands) : CheckedDays.NONE);
+        List<@Nullable TagKey> keys = new ArrayList<>(operands.size());
+        for (Operand operand : operands) {
+            keys.add(
+                    operand.term() instanceof Expression.Tag(String name)
+                            ? Objects.requireNonNullElseGet(keysByName.get(name), () -> TagKey.of(name))
+                            : null);
+        }
+        hasUnresolvedNames = true;
+        return new Terms(
+                operands, keys, job.operandCount() > operands.size() ? CheckedDays.of(operands) : CheckedDays.NONE);
     }
 }

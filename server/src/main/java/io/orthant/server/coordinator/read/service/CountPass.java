@@ -72,6 +72,7 @@ final class CountPass {
     /** Returns whether the count has its result. If not, it joins the scan or is deferred. */
     private boolean maintainCount(int index) {
         CompiledJobs.Count count = counts.get(index);
+        count.job().resolveNames(view.data().getTagDictionary());
         OptionalLong result = repeats == null
                 ? OptionalLong.empty()
                 : repeats.computeCount(count.history(), count.plan(), storedSets, task.getMemory());

@@ -4,6 +4,7 @@ import io.orthant.bitmap.evaluation.Evaluator;
 import io.orthant.bitmap.expression.DateRange;
 import io.orthant.bitmap.expression.Expression;
 import io.orthant.bitmap.storage.RangeVersion;
+import io.orthant.bitmap.storage.TagKey;
 import io.orthant.server.coordinator.read.protocol.CheckedDays;
 import io.orthant.server.coordinator.read.protocol.Operand;
 import java.util.ArrayList;
@@ -11,6 +12,7 @@ import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** Finds the operands of a frame that one range lacks. Names are looked up at once, patterns and tag ranges in slices. */
 final class OperandCheck {
@@ -40,7 +42,7 @@ final class OperandCheck {
     /** Checks the operands and days of the next job, and returns whether all are known already. */
     boolean addJob(CompiledJob job, RangeVersion version) {
         int firstIndex = operandIndex;
-        addOperands(job.getCheckedOperands(), version);
+        addOperands(job.getCheckedOperands(), job.provideKeys(version.getTagDictionary()), version);
         addDays(job.days(), version);
         return missingOperands.nextSetBit(firstIndex) < 0;
     }
@@ -57,11 +59,12 @@ final class OperandCheck {
                 }));
     }
 
-    private void addOperands(List<Operand> operands, RangeVersion version) {
-        for (Operand operand : operands) {
+    private void addOperands(List<Operand> operands, List<@Nullable TagKey> keys, RangeVersion version) {
+        for (int position = 0; position < operands.size(); position++) {
+            Operand operand = operands.get(position);
+            TagKey key = keys.get(position);
             int index = operandIndex++;
-            if (isFoundByOperand[index]
-                    || (operand.term() instanceof Expression.Tag tag && version.hasTag(tag.name()))) {
+            if (isFoundByOperand[index] || (key != null && version.hasTag(key))) {
                 isFoundByOperand[index] = true;
                 continue;
             }
