@@ -39,6 +39,7 @@ final class KafkaGroup implements AutoCloseable {
         // Automatic commits would precede acknowledgements, and an automatic reset would skip lost records silently.
         fixProperty(ConsumerConfig.ENABLE_AUTO_COMMIT_CONFIG, "false");
         fixProperty(ConsumerConfig.AUTO_OFFSET_RESET_CONFIG, "none");
+        TlsCheck.checkProtocol(settings.bootstrapServers(), properties);
         admin = Admin.create(properties);
         try {
             topics = new TopicBinding(admin, settings.topics(), allowsCompaction);

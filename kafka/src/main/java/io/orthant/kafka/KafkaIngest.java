@@ -85,6 +85,7 @@ public final class KafkaIngest {
     private final KafkaGroup group;
     private final TopicBinding topics;
     private final KafkaConsumer<byte[], byte[]> consumer;
+    private final PollLimit pollLimit = new PollLimit();
     private final @Nullable DeadLetterFile deadLetters;
     private final RecordValidator validator;
     private final PartitionWriter.Services writerServices;
@@ -124,7 +125,7 @@ public final class KafkaIngest {
         deadLetters = settings.deadLetterFile() == null ? null : new DeadLetterFile(settings.deadLetterFile());
         try {
             group = new KafkaGroup(settings.group(), settings.allowsCompaction());
-            consumer = createConsumer(group, settings.group().topics());
+            consumer = createConsumer(group, settings.group().topics(), pollLimit);
         } catch (KafkaException e) {
             throw KafkaGroup.translateFailure(e);
         }
@@ -147,14 +148,15 @@ public final class KafkaIngest {
         barriers = new GrowthBarriers(new BarrierPlanner(group, decoder), group, sender, writers);
     }
 
-    private static KafkaConsumer<byte[], byte[]> createConsumer(KafkaGroup group, List<String> topicNames) {
+    private static KafkaConsumer<byte[], byte[]> createConsumer(
+            KafkaGroup group, List<String> topicNames, PollLimit pollLimit) {
         int partitionCount =
                 topicNames.stream().mapToInt(group.topics::getPartitionCount).sum();
         group.properties.putIfAbsent(
                 ConsumerConfig.MAX_PARTITION_FETCH_BYTES_CONFIG,
                 String.valueOf(computePartitionFetchBytes(Runtime.getRuntime().maxMemory(), partitionCount)));
         try {
-            return new KafkaConsumer<>(group.properties, new ByteArrayDeserializer(), new ByteArrayDeserializer());
+            return new KafkaConsumer<>(group.properties, new ByteArrayDeserializer(), pollLimit);
         } catch (KafkaException e) {
             group.close();
             throw e;
@@ -270,7 +272,8 @@ public final class KafkaIngest {
 
     private ConsumerRecords<byte[], byte[]> pollRecords(Duration timeout) throws IOException {
         try {
-            return consumer.poll(timeout);
+            return pollLimit.pollRecords(
+                    consumer, timeout, unverifiedBatches.values().stream().flatMap(batch -> batch.records().stream()));
         } catch (OffsetOutOfRangeException e) {
             throw createMissingRecordsError(e);
         }

@@ -15,7 +15,6 @@ import org.apache.kafka.clients.admin.NewPartitions;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.consumer.CooperativeStickyAssignor;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A broker that fails delays only its own partitions. */
 class KafkaBrokerFaultTest extends KafkaTestBase {
@@ -127,9 +126,6 @@ class KafkaBrokerFaultTest extends KafkaTestBase {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "Kafka's client reads a TLS alert as the size of a response, and allocates 352 MB",
-            withExceptions = AssertionError.class)
     void doesNotExhaustTheHeapOnATlsListener() throws Exception {
         try (ServerSocket listener = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
             int logOffset = broker.readLog().length();
@@ -138,7 +134,9 @@ class KafkaBrokerFaultTest extends KafkaTestBase {
             try (Socket connection = listener.accept()) {
                 connection.getOutputStream().write(HexFormat.of().parseHex("15030300020250"));
                 for (int second = 0;
-                        second < 45 && !broker.readLog().substring(logOffset).contains("OutOfMemoryError");
+                        second < 45
+                                && ingest.isAlive()
+                                && !broker.readLog().substring(logOffset).contains("OutOfMemoryError");
                         second++) {
                     ingest.waitFor(1, TimeUnit.SECONDS);
                 }
@@ -146,7 +144,9 @@ class KafkaBrokerFaultTest extends KafkaTestBase {
                 ingest.destroyForcibly().waitFor();
             }
 
-            assertThat(broker.readLog().substring(logOffset)).doesNotContain("OutOfMemoryError");
+            assertThat(broker.readLog().substring(logOffset))
+                    .doesNotContain("OutOfMemoryError")
+                    .contains("set security.protocol");
         }
     }
 }

@@ -24,7 +24,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Which records are valid, and what becomes of the others. */
 class KafkaRecordTest extends KafkaTestBase {
@@ -212,9 +211,6 @@ class KafkaRecordTest extends KafkaTestBase {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "Kafka's client limits a poll by its number of records, not by their decompressed size",
-            withExceptions = AssertionError.class)
     void appliesABacklogWhoseDecompressedRecordsExceedTheHeap() throws Exception {
         broker.createTopic(new NewTopic("padded", 1, (short) 1).configs(Map.of("compression.type", "gzip")));
         String value = "{\"op\":\"add\",\"tag\":\"padded\",\"user_id\":1}" + " ".repeat(900_000);

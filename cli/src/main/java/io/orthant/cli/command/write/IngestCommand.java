@@ -54,6 +54,11 @@ public final class IngestCommand {
                     .putIfAbsent(
                             "org.slf4j.simpleLogger.log.org.apache.kafka.clients.consumer.internals.ConsumerRebalanceListenerInvoker",
                             "off");
+            // This one reports each poll that ends at its limit of bytes as an error.
+            System.getProperties()
+                    .putIfAbsent(
+                            "org.slf4j.simpleLogger.log.org.apache.kafka.clients.consumer.internals.CompletedFetch",
+                            "off");
             Properties properties = new Properties();
             if (consumerConfigFile != null) {
                 properties.load(new StringReader(TextFiles.readText(consumerConfigFile)));

@@ -56,6 +56,10 @@ public record Source(
         InputStream open() throws IOException;
     }
 
+    private interface FileReader<T> {
+        T readFile(Path path) throws IOException;
+    }
+
     /** Opens a file or a named pipe, as {@link #openContent} does. */
     public static InputStream openFile(Path path) throws IOException {
         return ofPipe(path).openContent(TableColumns.DEFAULT, _ -> {});
@@ -107,15 +111,20 @@ public record Source(
                 : slices.stream().map(this::selectRows).toList();
     }
 
-    /** Returns about the heap that reading takes if this is a Parquet file, and otherwise 0. */
+    /** Returns about the heap that reading takes if this is a repeatable source of Parquet, and otherwise 0. */
     long estimateHeapBytes(TableColumns columns) {
-        if (file == null) {
+        if (!isRepeatable) {
             return 0;
         }
         try (InputStream stored = new BufferedInputStream(opener.open())) {
-            return peekHex(stored).equals(PARQUET_PREFIX)
-                    ? ParquetInputStream.estimateHeapBytes(file, slice, columns)
-                    : 0;
+            if (file != null && peekHex(stored).equals(PARQUET_PREFIX)) {
+                return ParquetInputStream.estimateHeapBytes(file, slice, columns);
+            }
+            try (InputStream content = decompress(stored)) {
+                return peekHex(content).equals(PARQUET_PREFIX)
+                        ? readCopy(content, copy -> ParquetInputStream.estimateHeapBytes(copy, null, columns))
+                        : 0;
+            }
         } catch (IOException _) {
             return 0; // The upload reports the error.
         }
@@ -247,12 +256,17 @@ public record Source(
         if (!peekHex(content).equals(PARQUET_PREFIX)) {
             return content;
         }
-        // Parquet's index is at its end. The open reader keeps the deleted copy readable.
+        // The open reader keeps the deleted copy readable.
+        return readCopy(content, copy -> new ParquetInputStream(copy, null, columns, _ -> {}));
+    }
+
+    /** Parquet's index is at its end, so only a file can be read. */
+    private static <T> T readCopy(InputStream content, FileReader<T> reader) throws IOException {
         Path copy = Files.createTempFile("orthant-import", ".parquet");
         try (content;
                 OutputStream output = Files.newOutputStream(copy)) {
             content.transferTo(output);
-            return new ParquetInputStream(copy, null, columns, _ -> {});
+            return reader.readFile(copy);
         } finally {
             Files.delete(copy);
         }

@@ -12,7 +12,6 @@ import java.util.zip.GZIPOutputStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** These tests check the limit itself, because whether too many readers exhaust a heap depends on timing. */
 class ReaderBudgetTest {
@@ -25,14 +24,12 @@ class ReaderBudgetTest {
     }
 
     @Test
-    @ExpectedToFail(value = "only a regular Parquet file has an estimate", withExceptions = AssertionError.class)
     void limitsTheReadersOfParquetInAnArchive() throws IOException {
         assertThat(computeMaxReaderCount(PARQUET_FILE, null))
                 .isLessThanOrEqualTo(computeMaxReaderCount(PARQUET_FILE, PARQUET_FILE));
     }
 
     @Test
-    @ExpectedToFail(value = "only a regular Parquet file has an estimate", withExceptions = AssertionError.class)
     void limitsTheReadersOfParquetInGzip(@TempDir Path directory) throws IOException {
         Path gzipFile = directory.resolve("large.parquet.gz");
         try (OutputStream output = new GZIPOutputStream(Files.newOutputStream(gzipFile))) {
