@@ -13,7 +13,6 @@ import io.orthant.bitmap.memory.NativeHeap;
 import io.orthant.bitmap.storage.RangeStore;
 import io.orthant.bitmap.storage.RangeVersion;
 import java.io.PrintWriter;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.LongAdder;
@@ -74,7 +73,7 @@ final class OrthantEngine implements Engine {
     /** The time includes parsing and planning. */
     @Override
     public Map<String, ToLongFunction<PeerQuery>> getStrategies() {
-        return Map.of("fused", query -> countAll(List.of(query))[0]);
+        return Map.of("fused", this::countUsers);
     }
 
     @Override
@@ -109,18 +108,13 @@ final class OrthantEngine implements Engine {
         versions = stores.stream().map(RangeStore::getVersion).toList();
     }
 
-    /** Counts the queries in one shared pass over each range, on the calling thread. */
-    long[] countAll(List<PeerQuery> queries) {
-        List<Plan> plans = queries.stream()
-                .map(query -> Plan.compile(ExpressionParser.parse(query.expression())))
-                .toList();
-        long[] counts = new long[plans.size()];
+    private long countUsers(PeerQuery query) {
+        List<Plan> plans = List.of(Plan.compile(ExpressionParser.parse(query.expression())));
+        long count = 0;
         for (RangeVersion version : versions) {
-            long[] partialCounts =
-                    Evaluator.startCounts(plans, version, IdInterval.ALL).finish();
-            Arrays.setAll(counts, index -> counts[index] + partialCounts[index]);
+            count += Evaluator.startCounts(plans, version, IdInterval.ALL).finish()[0];
         }
-        return counts;
+        return count;
     }
 
     void printStorageReport(PrintWriter output) {

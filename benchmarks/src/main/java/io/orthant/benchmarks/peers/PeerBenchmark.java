@@ -1,5 +1,8 @@
 package io.orthant.benchmarks.peers;
 
+import io.orthant.benchmarks.analyst.AudienceGenerator;
+import io.orthant.benchmarks.analyst.AudienceKey;
+import io.orthant.benchmarks.analyst.DayHistory;
 import io.orthant.benchmarks.analyst.Population;
 import io.orthant.benchmarks.workload.Dataset;
 import io.orthant.benchmarks.workload.Profile;
@@ -12,10 +15,9 @@ import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
+import java.util.SplittableRandom;
 import java.util.concurrent.Callable;
-import java.util.concurrent.CompletableFuture;
-import java.util.stream.Gatherers;
-import java.util.stream.LongStream;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -39,11 +41,6 @@ public final class PeerBenchmark implements Callable<Integer> {
         CLICKHOUSE,
         VALKEY
     }
-
-    /** The numbers of queries per shared pass that the throughput is measured at. */
-    private static final int[] PASS_SIZES = {1, 16, 128};
-
-    private static final int THROUGHPUT_QUERIES_PER_THREAD = 256;
 
     @Spec
     CommandSpec spec;
@@ -107,8 +104,12 @@ public final class PeerBenchmark implements Callable<Integer> {
     @Option(
             names = "--threads",
             split = ",",
-            description = "Also measures Orthant's throughput on reference data with these thread counts.")
+            description =
+                    "Also measures the CPU time of the workload's mix, with stored sets, on this many threads at once.")
     List<Integer> threadCounts = new ArrayList<>();
+
+    @Option(names = "--pass-sizes", split = ",", description = "The counts per shared pass for --threads.")
+    List<Integer> passSizes = List.of(1, 8, 32, 128);
 
     @Option(names = "--seed")
     long seed = 1;
@@ -125,9 +126,9 @@ public final class PeerBenchmark implements Callable<Integer> {
         Dataset dataset = profile.createDataset(seed);
         dataset = userCount == null ? dataset : dataset.withUserCount(userCount);
         boolean isAnalyst = dataset.workload() == Workload.ANALYST;
-        if (isAnalyst && (archive != null || timesAnalystQueries || !threadCounts.isEmpty())) {
+        if (isAnalyst && (archive != null || timesAnalystQueries)) {
             throw new CommandLine.ParameterException(
-                    spec.commandLine(), "--archive, --analyst-queries and --threads exclude --profile " + profile);
+                    spec.commandLine(), "--archive and --analyst-queries exclude --profile " + profile);
         }
         if (!isAnalyst && reusingCountCount > 0) {
             throw new CommandLine.ParameterException(spec.commandLine(), "--reuse excludes --profile " + profile);
@@ -160,7 +161,10 @@ public final class PeerBenchmark implements Callable<Integer> {
             engines.forEach(engine -> output.printf(" %.2f |", engine.getBytesPerPair()));
             output.printf("%n%n");
             comparison.printStrategies(output);
-            threadCounts.forEach(threadCount -> printThroughput(output, orthant, queries, threadCount));
+            if (!threadCounts.isEmpty()) {
+                new PassBenchmark(orthant, createMix(dataset, queries), roundCount)
+                        .printTable(output, threadCounts, passSizes);
+            }
             if (reusingCountCount > 0) {
                 new ReuseBenchmark(orthant, dataset, source.updates().size(), reusingCountCount).printTable(output);
             }
@@ -202,32 +206,15 @@ public final class PeerBenchmark implements Callable<Integer> {
         }
     }
 
-    /** Each thread evaluates its own queries of the reference mix; every pass size must give the same counts. */
-    private void printThroughput(PrintWriter output, OrthantEngine orthant, QueryGenerator generator, int threadCount) {
-        List<List<PeerQuery>> queries = LongStream.range(0, (long) threadCount * THROUGHPUT_QUERIES_PER_THREAD)
-                .mapToObj(index -> PeerQuery.of(generator.generateQuery(index)))
-                .gather(Gatherers.windowFixed(THROUGHPUT_QUERIES_PER_THREAD))
-                .toList();
-        Comparison checker = new Comparison(List.of());
-        for (int passSize : PASS_SIZES) {
-            long start = System.nanoTime();
-            queries.stream()
-                    .map(own -> CompletableFuture.runAsync(
-                            () -> own.stream()
-                                    .gather(Gatherers.windowFixed(passSize))
-                                    .forEach(pass -> {
-                                        long[] counts = orthant.countAll(pass);
-                                        for (int index = 0; index < counts.length; index++) {
-                                            checker.checkCount("a pass of " + passSize, pass.get(index), counts[index]);
-                                        }
-                                    }),
-                            Thread.ofPlatform()::start))
-                    .toList()
-                    .forEach(CompletableFuture::join);
-            double seconds = (double) (System.nanoTime() - start) / 1e9;
-            output.printf(
-                    "%d threads, %d queries per pass: %.0f counts/s%n",
-                    threadCount, passSize, threadCount * THROUGHPUT_QUERIES_PER_THREAD / seconds);
+    private Supplier<PeerQuery> createMix(Dataset dataset, QueryGenerator referenceQueries) {
+        SplittableRandom seeds = new SplittableRandom(~seed);
+        if (dataset.workload() != Workload.ANALYST) {
+            return () -> PeerQuery.of(referenceQueries.generateQuery(seeds.nextLong(Long.MAX_VALUE)));
         }
+        Population population = new Population(dataset);
+        AudienceGenerator generator = new AudienceGenerator(population);
+        return () -> PeerQuery.of(
+                generator.generateAudience(new AudienceKey(seeds.nextLong(), 0), DayHistory.LOADED.findToday()),
+                population.getCatalog());
     }
 }

@@ -27,10 +27,16 @@ class PeerBenchmarkTest {
                         "--update-seconds=2",
                         "--queries=2",
                         "--analyst-queries",
+                        "--threads=2",
+                        "--pass-sizes=32",
                         "--rounds=1");
         assertThat(exitCode).isZero();
         assertThat(output.toString())
-                .contains("1,000,000 updates", "| Orthant | Only loading | RoaringBitmap ", "| Reference mix |");
+                .contains(
+                        "1,000,000 updates",
+                        "| Orthant | Only loading | RoaringBitmap ",
+                        "| Reference mix |",
+                        "| 2 threads |");
     }
 
     @Test
