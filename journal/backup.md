@@ -1,3 +1,5 @@
+The file format is superseded by [backup-size.md](backup-size.md).
+
 # Backup and restore
 
 ## Logical content, not segment files

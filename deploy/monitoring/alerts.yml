@@ -87,6 +87,25 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: "The replicas of a range had different content. See the log of {{ $labels.instance }}."
+      - alert: OrthantBackupOverdue
+        expr: >-
+          time() - max(orthant_backup_last_success_timestamp_seconds) > 2 * (max(orthant_backup_interval_seconds) > 0)
+        for: 1h
+        labels: { severity: critical }
+        annotations:
+          summary: "No backup has succeeded for two intervals of the schedule. Search the nodes' logs for `scheduled backup`."
+      - alert: OrthantErasuresDelayed
+        expr: >-
+          orthant_backup_erasure_delay_seconds > 300
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} cannot write erasures to the backup location, so a restore would bring those users back. See its log."
+      - alert: OrthantErasuresDropped
+        expr: >-
+          increase(orthant_backup_erasure_gaps_total[1h]) > 0
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.instance }} dropped erasures that it could not write to the backup location. Repair that, and take a new backup."
       - alert: OrthantCertificateExpiring
         expr: >-
           orthant_certificate_expiry_seconds - time() < 30 * 86400

@@ -7,6 +7,7 @@ import io.orthant.bitmap.ids.UpdateBatch;
 import java.io.ByteArrayOutputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
+import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -46,17 +47,12 @@ public final class RowSection {
     /** The listed users, in the order of their IDs. */
     private final List<User> users = new ArrayList<>();
 
-    /** Throws {@link IllegalArgumentException} if an ID is outside {@code bounds}. */
+    /** Throws {@link IllegalArgumentException} if the encoding is invalid, or an ID is outside {@code bounds}. */
     public RowSection(byte[] encoding, IdInterval bounds) {
-        for (ByteBuffer input = ByteBuffer.wrap(encoding); input.hasRemaining(); ) {
-            int tile = input.getInt();
-            long chunk = input.getLong();
-            if (chunk == LISTED) {
-                readListedTile(input, tile);
-            } else {
-                requireInside(bounds, chunk << TileMap.TILE_BITS);
-                chunksByTile.put((long) tile, chunk);
-            }
+        try {
+            readTiles(ByteBuffer.wrap(encoding), bounds);
+        } catch (BufferUnderflowException | IndexOutOfBoundsException e) {
+            throw new IllegalArgumentException("truncated section of " + encoding.length + " bytes", e);
         }
         users.sort(Comparator.comparingLong(User::id).thenComparing(User::text, Arrays::compareUnsigned));
         for (int rank = 0; rank < users.size(); rank++) {
@@ -157,6 +153,19 @@ public final class RowSection {
                 throw new IllegalArgumentException("row " + (tile.getBaseId() + values[index]) + " has no user");
             }
             pairs.add(((long) ranks[values[index]] << Integer.SIZE) | (firstRowRank + index));
+        }
+    }
+
+    private void readTiles(ByteBuffer input, IdInterval bounds) {
+        while (input.hasRemaining()) {
+            int tile = input.getInt();
+            long chunk = input.getLong();
+            if (chunk == LISTED) {
+                readListedTile(input, tile);
+            } else {
+                requireInside(bounds, chunk << TileMap.TILE_BITS);
+                chunksByTile.put((long) tile, chunk);
+            }
         }
     }
 

@@ -4,6 +4,7 @@ import io.micrometer.core.instrument.Counter;
 import io.orthant.bitmap.IdInterval;
 import io.orthant.client.ErrorCode;
 import io.orthant.client.OrthantException;
+import io.orthant.client.api.IdType;
 import io.orthant.client.api.TagCount;
 import io.orthant.client.api.TagsResponse;
 import io.orthant.server.backup.BackupMessages.LocateTask;
@@ -71,6 +72,14 @@ public final class BackupCoordinator {
 
     /** Up to this many users fit the rows of one range, even if each takes four. */
     private static final long MAX_RANGE_USER_COUNT = 500_000_000;
+
+    /** For string IDs, which compress to about half. The files of earlier releases are larger than their data. */
+    private static final int STORED_BYTES_PER_FILE_BYTE = 2;
+
+    /** Placement cuts so little data into too few ranges to load its files in parallel (journal/backup-size.md). */
+    private static final int MAX_SEPARATED_FILE_COUNT = 8;
+
+    private static final long MIN_SEPARATED_USER_COUNT = 100_000;
 
     /** @param interval what remains to be done if the task is interrupted */
     private record Assignment(String nodeId, IdInterval interval, Task task) {}
@@ -301,9 +310,21 @@ public final class BackupCoordinator {
         }
     }
 
+    /** The positions of string IDs are uniform, so the manifest is enough to cut their ranges. For integers the workers do that. */
+    private void prepareRanges(String name, Manifest manifest) {
+        long byteCount = manifest.createSummary(name).byteCount();
+        boolean hasStrings = manifest.idType() == IdType.STRING;
+        if (hasStrings) {
+            admin.prepareImport(IdInterval.ALL, STORED_BYTES_PER_FILE_BYTE * byteCount, 0)
+                    .join();
+        }
+        boolean needsMoreRanges = hasStrings && manifest.files().size() <= MAX_SEPARATED_FILE_COUNT;
+        splitForUsers(manifest, needsMoreRanges ? MIN_SEPARATED_USER_COUNT : MAX_RANGE_USER_COUNT);
+    }
+
     /** A range at its limit of rows refuses the remaining files until it splits, which it does not do with manual placement. */
-    private void splitForUsers(Manifest manifest) {
-        for (long splitId : manifest.listSplitIds(MAX_RANGE_USER_COUNT)) {
+    private void splitForUsers(Manifest manifest, long maxUserCount) {
+        for (long splitId : manifest.listSplitIds(maxUserCount)) {
             try {
                 admin.split(splitId, STEP_TIMEOUT).join();
             } catch (CompletionException e) {
@@ -449,7 +470,7 @@ public final class BackupCoordinator {
         @Override
         public CompletableFuture<?> loadBackup(long epoch) {
             return runOnOwnThread(() -> {
-                splitForUsers(manifest);
+                prepareRanges(name, manifest);
                 Manifest.Origin origin = options.skipsErasures() ? null : manifest.origin();
                 ContentCounts loaded = Manifest.sumCounts(
                         processFiles(name, manifest, failedNodeIds, file -> new RestoreTask(file, epoch, origin)));

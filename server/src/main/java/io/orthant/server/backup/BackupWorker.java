@@ -307,16 +307,19 @@ final class BackupWorker {
 
     private FileEntry restoreFile(BackupDirectory directory, RestoreTask task, Execution execution) throws IOException {
         FileEntry file = task.file();
-        DenseRegions regions = new DenseRegions();
-        RangeFile.Header header = RangeFile.readFile(directory, file, regions::addBatch, execution::checkNotAbandoned);
-        regions.announceRegions(admin);
+        // The coordinator announces string IDs, whose positions are uniform.
+        if (view.getIdType() != IdType.STRING) {
+            DenseRegions regions = new DenseRegions();
+            RangeFile.readFile(directory, file, regions::addBatch, execution::checkNotAbandoned);
+            regions.announceRegions(admin);
+        }
         Manifest.Origin origin = task.origin();
         LaterErasures erasures = origin == null
                 ? LaterErasures.NONE
                 : new LaterErasures(
                         provideErasureFiles(task.epoch(), origin), origin, file.toInterval(), file.erasureSequence());
         RangeLoader loader = new RangeLoader(erasures, step -> applyStep(step, task.epoch(), execution));
-        RangeFile.readFile(
+        RangeFile.Header header = RangeFile.readFile(
                 directory,
                 file,
                 batch -> {

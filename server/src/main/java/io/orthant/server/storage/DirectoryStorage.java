@@ -37,7 +37,7 @@ public final class DirectoryStorage implements Storage {
     public Upload createFile(String path) throws IOException {
         FileChannel channel = PrivateFiles.openFile(resolveFile(path), CREATE_NEW, WRITE);
         return new Upload() {
-            /** One sync of the whole file would queue ahead of the log's for seconds. */
+            // One sync of the whole file would queue ahead of the log's for seconds.
             @Override
             public void writeBytes(byte[] bytes) throws IOException {
                 Channels.newOutputStream(channel).write(bytes);

@@ -150,6 +150,9 @@ class ObjectStorageTest {
                 BackupSummary backup = listBackups(client).backups().getFirst();
                 name = backup.name();
                 assertThat(shell.runOrthant("backup", "list")).contains(name);
+                assertThat(shell.tryOrthant("backup", "--url", source.getUrls().getFirst(), "list")
+                                .exitCode())
+                        .isEqualTo(2);
                 assertThat(backup.byteCount()).isLessThan(users.size() * 36L);
                 assertThat(readMetric(source, shell, "orthant_backup_last_success_timestamp_seconds"))
                         .isGreaterThan(System.currentTimeMillis() / 1e3 - 600);
@@ -238,7 +241,7 @@ class ObjectStorageTest {
     }
 
     private static List<String> exportTags(OrthantClient client) {
-        List<String> expressions = new ArrayList<>(List.of("ALL", "spend > 45", "spend = 3.5"));
+        List<String> expressions = new ArrayList<>(List.of("ALL", "spend > 45", "spend == 3.5"));
         client.listTags("", null, 100).tags().forEach(tag -> expressions.add("'" + tag.tag() + "'"));
         return expressions.stream()
                 .map(expression -> expression

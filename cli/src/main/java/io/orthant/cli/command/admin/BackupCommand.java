@@ -20,8 +20,10 @@ import java.util.concurrent.CompletionException;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
 
 @Command(
         name = "backup",
@@ -39,6 +41,9 @@ public final class BackupCommand implements Runnable {
     @Mixin
     private ConnectionOptions connection = new ConnectionOptions();
 
+    @Spec
+    private @Nullable CommandSpec spec;
+
     @Override
     public void run() {
         if (name == null) {
@@ -53,6 +58,7 @@ public final class BackupCommand implements Runnable {
 
     @Command(name = "list", description = "List the backups, oldest first.")
     void listBackups(@Mixin TableOutput output, @Mixin ConnectionOptions listConnection) throws IOException {
+        requireNoParentArguments();
         BackupList list = sendRequest(listConnection, "/v1/admin/backup/list", Map.of(), BackupList.class);
         output.print(
                 list,
@@ -88,6 +94,7 @@ public final class BackupCommand implements Runnable {
                     Integer keepCount,
             @Option(names = "--off", description = "End the schedule. Its backups stay.") boolean endsSchedule,
             @Mixin ConnectionOptions scheduleConnection) {
+        requireNoParentArguments();
         if (interval == null ? startTime != null || keepCount != null : endsSchedule) {
             throw new IllegalArgumentException("--at and --keep need --every, and --off excludes it");
         }
@@ -105,6 +112,14 @@ public final class BackupCommand implements Runnable {
         System.out.println(
                 describeSchedule(sendRequest(scheduleConnection, "/v1/admin/backup/list", Map.of(), BackupList.class)
                         .schedule()));
+    }
+
+    /** A {@code --url} before the subcommand would be ignored, and the request would go to another cluster. */
+    private void requireNoParentArguments() {
+        if (spec != null && !spec.commandLine().getParseResult().matchedArgs().isEmpty()) {
+            throw new IllegalArgumentException(
+                    "write list or schedule directly after backup, and the options after it");
+        }
     }
 
     private static String describeSchedule(@Nullable BackupSchedule schedule) {
