@@ -1,5 +1,7 @@
 # The Kafka consumer ran out of heap on a backlog of records with many IDs
 
+What this leaves open is superseded by [memory pools](memory-pools.md).
+
 **Found by** an independent tester (a model), area `clients`.
 
 **How it showed.** 48 partitions held 3,840 valid records with string IDs. With 1,000 UUIDs per record and 256 MiB of heap, each start ended with `OutOfMemoryError`.

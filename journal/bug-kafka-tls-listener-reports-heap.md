@@ -1,5 +1,7 @@
 # A Kafka consumer without TLS settings reports an exhausted heap
 
+What this leaves open is superseded by [memory pools](memory-pools.md).
+
 **Found by** an independent tester (a model), area `last client fixes`.
 
 **How it showed.** On a TLS listener, a consumer with 256 MiB of heap and no `security.protocol` printed only `Terminating due to java.lang.OutOfMemoryError`, and exited with status 3.

@@ -1,5 +1,7 @@
 # A range without a majority made breakdowns and large pages of healthy ranges time out
 
+What this leaves open is superseded by [memory pools](memory-pools.md).
+
 Found by an independent tester (a model), area `core`, on real processes.
 
 ## How it showed

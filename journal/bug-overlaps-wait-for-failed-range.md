@@ -1,5 +1,7 @@
 # Overlaps of healthy ranges time out behind tag checks in a failed range
 
+What this leaves open is superseded by [memory pools](memory-pools.md).
+
 Found by an independent tester (a model), area `heap fixes`, on real processes. **Open.** It is new with the leases of 26f3475b.
 
 ## How it showed

@@ -1,5 +1,7 @@
 # The parallel readers of a Parquet import exhausted the heap
 
+What this leaves open is superseded by [memory pools](memory-pools.md).
+
 **Found by** an independent tester (a model), area `clients`.
 
 **How it showed.** A DuckDB file of 586 MB in 8 row groups failed with 1 GiB of heap and default options, after 10 of 16 million users. `--parallelism 1` loaded it.

@@ -1,5 +1,7 @@
 # The heap limit of pins omitted the masks of deleted rows
 
+What this leaves open is superseded by [memory pools](memory-pools.md).
+
 Found by an independent tester (a model), area `core`, on real processes.
 
 ## How it showed

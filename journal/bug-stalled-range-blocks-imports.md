@@ -1,5 +1,7 @@
 # Imports into a stalled range block the imports of healthy ranges
 
+What this leaves open is superseded by [memory pools](memory-pools.md).
+
 Found by an independent tester (a model), area `core`, on real processes. Not fixed.
 
 ## How it showed

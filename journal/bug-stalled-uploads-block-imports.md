@@ -1,5 +1,7 @@
 # Uploads that stalled early blocked other imports
 
+What this leaves open is superseded by [memory pools](memory-pools.md).
+
 Recorded as a limit in [stalled-uploads.md](stalled-uploads.md), and [shown on a real node](recorded-stalls.md#stalled-uploads) by a developer (a model).
 
 **How it showed.** Four imports stalled after 200 kB. An import of 1.04 GiB on a heap of 512 MiB then got 429, and so did any import on a heap of 192 MiB.
