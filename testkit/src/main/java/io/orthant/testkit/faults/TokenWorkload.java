@@ -3,6 +3,7 @@ package io.orthant.testkit.faults;
 import io.orthant.client.ErrorCode;
 import io.orthant.client.OrthantClient;
 import io.orthant.client.OrthantException;
+import io.orthant.client.api.Dimension;
 import io.orthant.client.api.QueryOptions;
 import io.orthant.client.api.Update;
 import io.orthant.testkit.cluster.Waits;
@@ -11,18 +12,23 @@ import io.orthant.testkit.history.History;
 import java.math.BigDecimal;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.BooleanSupplier;
 import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
 /**
  * One producer, which moves a token in every chunk of two tags with each request, and reads of those tags. A lost,
  * repeated or reordered request leaves two tokens or none, and a torn version makes the two tags differ. Each request also increments
- * a counter, puts its negation and assigns a phase, so a lost or repeated increment leaves a sum other than 0.
+ * a counter, puts its negation and assigns a phase, so a lost or repeated increment leaves a sum other than 0. A report
+ * of the counter shows how many versions it includes, as the size of the log tag does.
  */
 final class TokenWorkload {
     private static final Duration RETRY_DELAY = Duration.ofMillis(20);
@@ -78,7 +84,7 @@ final class TokenWorkload {
 
     void readOnce() {
         RandomGenerator random = ThreadLocalRandom.current();
-        switch (random.nextInt(18)) {
+        switch (random.nextInt(21)) {
             case 0 -> saveAndReadCopy();
             case 1, 2 -> readTokens(0, chunkCount);
             case 3, 4 ->
@@ -90,6 +96,9 @@ final class TokenWorkload {
                 caller.recordInvariant("the size of " + tokenTag, chunkCount, client -> client.count(tokenTag));
             case 7, 8, 9, 10 -> countLog();
             case 16, 17 -> checkValues();
+            case 18 -> readAggregate();
+            case 19 -> readCrosstab();
+            case 20 -> lookUpUser(random.nextInt(chunkCount));
             default -> {
                 // A read of one range can succeed, and be stale, while other ranges are unavailable.
                 int chunk = random.nextInt(chunkCount);
@@ -99,13 +108,75 @@ final class TokenWorkload {
     }
 
     boolean readFinalState() {
-        return countLog() && readTokens(0, chunkCount) && checkValues();
+        return countLog()
+                && readTokens(0, chunkCount)
+                && checkValues()
+                && readAggregate()
+                && readCrosstab()
+                && lookUpUser(0);
     }
 
     private boolean checkValues() {
         String expression = "%s > 0 AND SUM(%s, %s) == 0 AND SUM(%s*) == 1"
                 .formatted(counterTag, counterTag, negationTag, phasePrefix);
         return caller.recordInvariant("the size of " + expression, chunkCount, client -> client.count(expression));
+    }
+
+    private boolean readAggregate() {
+        return caller.recordRead(
+                "aggregate",
+                client -> client.getAggregate(counterTag, counterTag, List.of(INCREMENT), QueryOptions.DEFAULT),
+                (call, result) -> createReportEvent(
+                        call,
+                        result,
+                        Arrays.equals(result.histogram(), new long[] {0, chunkCount}),
+                        chunkCount,
+                        new BigDecimal(result.sum())));
+    }
+
+    /** Each user is in one phase, and in the first column. */
+    private boolean readCrosstab() {
+        List<Dimension> dimensions = List.of(
+                Dimension.parse(IntStream.range(0, PHASE_COUNT)
+                        .mapToObj(phase -> phasePrefix + phase)
+                        .collect(Collectors.joining(";"))),
+                Dimension.parse("SUM(%s, %s) == 0; %s <= 0".formatted(counterTag, negationTag, counterTag)));
+        return caller.recordRead(
+                "crosstab",
+                client -> client.getCrosstab(counterTag, dimensions, counterTag, new QueryOptions(0, null, true, null)),
+                (call, result) -> createReportEvent(
+                        call,
+                        result,
+                        LongStream.of(result.counts()).sum() == chunkCount,
+                        chunkCount,
+                        Objects.requireNonNull(result.sums()).stream()
+                                .map(BigDecimal::new)
+                                .reduce(BigDecimal.ZERO, BigDecimal::add)));
+    }
+
+    private boolean lookUpUser(int chunk) {
+        String userId = Long.toString(IdLayout.getUserId(chunk, 0));
+        String expression = "SUM(%s, %s) == 0 AND SUM(%s*) == 1".formatted(counterTag, negationTag, phasePrefix);
+        return caller.recordRead(
+                "user lookup",
+                client -> client.lookUpUser(userId, counterTag, expression, QueryOptions.DEFAULT),
+                (call, user) -> createReportEvent(
+                        call,
+                        user,
+                        Boolean.TRUE.equals(user.matches()),
+                        1,
+                        user.tags().stream()
+                                .map(tag -> new BigDecimal(tag.value()))
+                                .reduce(BigDecimal.ZERO, BigDecimal::add)));
+    }
+
+    /** @param counterSum the sum of the counters in {@code readChunkCount} chunks */
+    private Event createReportEvent(
+            Event.Call call, Object report, boolean isConsistent, int readChunkCount, BigDecimal counterSum) {
+        BigDecimal[] division = counterSum.divideAndRemainder(INCREMENT);
+        return isConsistent && division[1].signum() == 0
+                ? new Event.LogCount(call, writer, readChunkCount, division[0].longValueExact())
+                : new Event.InvariantRead(call, "the consistency of " + report + " for writer " + writer, 1, 0);
     }
 
     private boolean countLog() {

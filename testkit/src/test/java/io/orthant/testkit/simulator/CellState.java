@@ -39,6 +39,10 @@ record CellState(long bits, List<Long> offsetsByTag) {
         return getMembers(KNOWN_USERS);
     }
 
+    int getSuppressedUsers() {
+        return getMembers(SUPPRESSED_USERS);
+    }
+
     /** Returns a user's value in halves, or 0 for one who is no member. */
     int getHalves(int tag, int user) {
         return (getMembers(tag) >>> user & 1) * (HALVES_IN_ONE + (byte) (offsetsByTag.get(tag) >>> (8 * user)));

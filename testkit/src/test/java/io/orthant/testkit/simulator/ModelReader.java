@@ -9,6 +9,7 @@ import io.orthant.client.api.TagSelection;
 import io.orthant.server.coordinator.read.QueryCoordinator;
 import io.orthant.server.coordinator.read.context.ReadOptions;
 import io.orthant.server.coordinator.read.export.ExportStream;
+import io.orthant.server.node.NodeCore;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
@@ -36,13 +37,15 @@ final class ModelReader {
     CompletableFuture<Boolean> sendRandomQuery(SimulatedNode node, int producer, Duration timeout) {
         ModelExpression expression = ModelExpression.drawQuery(random, producer);
         ReadOptions options = new ReadOptions(Users.drawInterval(random), true, timeout.toMillis());
-        return switch (random.nextInt(13)) {
+        return switch (random.nextInt(16)) {
             case 0 -> sendUsers(node, expression, options, 1 + random.nextInt(100));
             case 1 -> sendExport(node, expression, options);
             case 2 -> sendBreakdown(node, expression, producer, options);
             case 3 -> sendOverlap(node, expression, ModelExpression.drawQuery(random, producer), options);
             case 4, 5, 6, 7 -> sendCounts(node, listTags(producer), options);
             case 8 -> sendListing(node, producer, options);
+            case 9, 10, 11 ->
+                sendReport(node, new ModelReports(random, producer, expression, options).drawReport(), options);
             default -> sendCount(node, expression, options);
         };
     }
@@ -84,6 +87,17 @@ final class ModelReader {
         return IntStream.range(0, Users.TAGS_PER_PRODUCER)
                 .mapToObj(tag -> ModelExpression.ofTag(producer, tag))
                 .toList();
+    }
+
+    private <T> CompletableFuture<Boolean> sendReport(
+            SimulatedNode node, ModelReports.Report<T> report, ReadOptions options) {
+        return sendQuery(
+                node,
+                report.text(),
+                options,
+                Duration.ofMillis(options.timeoutMillis()),
+                report.sender(),
+                report.checker());
     }
 
     private CompletableFuture<Boolean> sendOverlap(
@@ -148,7 +162,8 @@ final class ModelReader {
                 "export " + expression,
                 options,
                 Duration.ofMillis(32 * options.timeoutMillis()),
-                queries -> queries.openExport(expression.text(), ExportFormat.TEXT, options)
+                core -> core.getQueries()
+                        .openExport(expression.text(), ExportFormat.TEXT, options)
                         .thenCompose(stream -> readText(stream, "")),
                 (read, text) -> read.checkUserIds(
                         expression,
@@ -172,7 +187,13 @@ final class ModelReader {
             ReadOptions options,
             Function<QueryCoordinator, CompletableFuture<T>> query,
             BiConsumer<ReferenceModel.Read, T> checker) {
-        return sendQuery(node, text, options, Duration.ofMillis(options.timeoutMillis()), query, checker);
+        return sendQuery(
+                node,
+                text,
+                options,
+                Duration.ofMillis(options.timeoutMillis()),
+                core -> query.apply(core.getQueries()),
+                checker);
     }
 
     private <T> CompletableFuture<Boolean> sendQuery(
@@ -180,23 +201,19 @@ final class ModelReader {
             String text,
             ReadOptions options,
             Duration timeout,
-            Function<QueryCoordinator, CompletableFuture<T>> query,
+            Function<NodeCore, CompletableFuture<T>> query,
             BiConsumer<ReferenceModel.Read, T> checker) {
         ReferenceModel.Read read = model.openRead();
         CompletableFuture<Boolean> hasResult = new CompletableFuture<>();
-        node.<T>sendRequest(
-                text + " in " + options.interval(),
-                timeout,
-                core -> query.apply(core.getQueries()),
-                (result, error) -> {
-                    read.close();
-                    if (error == null) {
-                        checker.accept(read, result);
-                    } else if (!error.getCode().isRetryable()) {
-                        throw new Violation(Violation.Check.ERROR_CODE, text + " failed: " + error.getMessage());
-                    }
-                    hasResult.complete(error == null);
-                });
+        node.<T>sendRequest(text + " in " + options.interval(), timeout, query::apply, (result, error) -> {
+            read.close();
+            if (error == null) {
+                checker.accept(read, result);
+            } else if (!error.getCode().isRetryable()) {
+                throw new Violation(Violation.Check.ERROR_CODE, text + " failed: " + error.getMessage());
+            }
+            hasResult.complete(error == null);
+        });
         return hasResult;
     }
 }

@@ -43,7 +43,29 @@ final class ReferenceModel {
 
         /** Checks counts that come from one version of each range. */
         void checkCounts(List<ModelExpression> expressions, IdInterval interval, long[] counts) {
-            requireMatch(expressions, states -> findCountsMismatch(states, expressions, interval, counts));
+            checkTotals(expressions.stream().map(Measure::ofCount).toList(), interval, counts);
+        }
+
+        /** Like {@link #checkCounts}, for sums over any weights of the users. */
+        void checkTotals(List<Measure> measures, IdInterval interval, long[] totals) {
+            requireMatch(
+                    measures.stream().map(Measure::users).toList(),
+                    states -> findTotalsMismatch(states, measures, interval, totals));
+        }
+
+        /** Checks that {@code expression} may have selected a user. */
+        void checkNotEmpty(ModelExpression expression, IdInterval interval) {
+            requireMatch(
+                    List.of(expression),
+                    states -> IntStream.range(0, Users.CELL_COUNT)
+                                    .anyMatch(cell -> states.get(cell).stream()
+                                            .anyMatch(state -> (Users.getUserMask(cell, interval)
+                                                            & expression
+                                                                    .meaning()
+                                                                    .selectUsers(Users.getProducer(cell), state))
+                                                    != 0))
+                            ? null
+                            : expression + " in " + interval + " had no user");
         }
 
         void checkUserIds(ModelExpression expression, IdInterval interval, long[] userIds) {
@@ -101,29 +123,25 @@ final class ReferenceModel {
                                     .collect(Collectors.joining("\n  ")));
         }
 
-        private static @Nullable String findCountsMismatch(
-                List<Set<CellState>> statesByCell,
-                List<ModelExpression> expressions,
-                IdInterval interval,
-                long[] counts) {
+        private static @Nullable String findTotalsMismatch(
+                List<Set<CellState>> statesByCell, List<Measure> measures, IdInterval interval, long[] counts) {
             List<List<List<Integer>>> choicesByCell = new ArrayList<>();
             for (int cell = 0; cell < Users.CELL_COUNT; cell++) {
                 int mask = Users.getUserMask(cell, interval);
                 Set<List<Integer>> choices = new LinkedHashSet<>();
                 for (CellState state : statesByCell.get(cell)) {
-                    List<Integer> cellCounts = new ArrayList<>(expressions.size());
-                    for (ModelExpression expression : expressions) {
-                        cellCounts.add(Integer.bitCount(
-                                mask & expression.meaning().selectUsers(Users.getProducer(cell), state)));
+                    List<Integer> cellCounts = new ArrayList<>(measures.size());
+                    for (Measure measure : measures) {
+                        cellCounts.add(measure.computeTotal(Users.getProducer(cell), state, mask));
                     }
                     choices.add(cellCounts);
                 }
                 choicesByCell.add(List.copyOf(choices));
             }
-            SumSearch search = new SumSearch(choicesByCell, expressions.size());
-            return counts.length == expressions.size() && search.canReach(counts)
+            SumSearch search = new SumSearch(choicesByCell, measures.size());
+            return counts.length == measures.size() && search.canReach(counts)
                     ? null
-                    : expressions + " in " + interval + " counted " + Arrays.toString(counts)
+                    : measures + " in " + interval + " counted " + Arrays.toString(counts)
                             + ", which no choice of cell states gives; " + search.describeBounds();
         }
 
