@@ -2,15 +2,12 @@
 
 import { ApiError, listTags } from "./api.js";
 import { FormDialog } from "./dialog.js";
-import { createElement, describeError, getElement, showNotification } from "./dom.js";
+import { describeError, getElement, saveFile, showNotification } from "./dom.js";
 import { receiveExport } from "./export-download.js";
 import { formatCount } from "./format.js";
 import { formatLink, writeAddressBar } from "./link-state.js";
 import { parseTagName, quoteTag } from "./syntax.js";
 import { TagSaver } from "./tag-saver.js";
-
-/** The browser reads the blob after the click has returned. */
-const DOWNLOAD_URL_LIFETIME_MILLIS = 60_000;
 
 /**
  * @param {() => string} getExpression
@@ -89,9 +86,7 @@ export function connectExportButton(getExpression) {
   const dialog = new FormDialog("export-dialog", async (signal) => {
     const format = getElement("export-format", HTMLSelectElement).value;
     const blob = await receiveExport(getExpression(), format, (text) => dialog.showMessage(text, false), signal);
-    const href = URL.createObjectURL(blob);
-    createElement("a", { href, download: format === "text" ? "audience.txt" : "audience.roaring64" }).click();
-    setTimeout(() => URL.revokeObjectURL(href), DOWNLOAD_URL_LIFETIME_MILLIS);
+    saveFile(blob, format === "text" ? "audience.txt" : "audience.roaring64");
     return true;
   });
   getElement("export", HTMLButtonElement).addEventListener("click", () => dialog.open());

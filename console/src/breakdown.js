@@ -4,7 +4,7 @@ import { listTags, postJson } from "./api.js";
 import { createElement, createPlaceholder, createTable, setVariables } from "./dom.js";
 import { computeShare, formatCount, formatDecimal, formatShare } from "./format.js";
 
-/** @typedef {{ count: number, tags: import("./api.js").TagCount[] }} Breakdown */
+/** @typedef {{ count: number, base_count: number, tags: { tag: string, count: number, base_count: number }[] }} Breakdown */
 
 const TOP_TAG_COUNT = 12;
 const MAX_GROUP_COUNT = 8;
@@ -20,18 +20,17 @@ const NEUTRAL_INDEX_FACTOR = 1.1;
  * @param {AbortSignal} signal
  */
 export async function loadBreakdown(expression, prefix, selectTag, signal) {
+  const request = { expression, base: "ALL", prefix: prefix || null, top: TOP_TAG_COUNT };
   /** @type {Breakdown} */
-  const audience = await postJson("breakdown", { expression, prefix: prefix || null, top: TOP_TAG_COUNT }, signal);
+  const audience = await postJson("breakdown", request, signal);
   if (audience.count === 0 || audience.tags.length === 0) {
     return createPlaceholder(audience.count === 0 ? "The audience is empty." : "No tag matches this prefix.");
   }
-  /** @type {Breakdown} */
-  const all = await postJson("breakdown", { expression: "ALL", tags: audience.tags.map(({ tag }) => tag) }, signal);
-  const baselines = new Map(all.tags.map(({ tag, count }) => [tag, computeShare(count, all.count)]));
-  const scale = Math.max(computeShare(audience.tags[0].count, audience.count), ...baselines.values());
-  const rows = audience.tags.map(({ tag, count }) => {
+  const baselines = audience.tags.map(({ base_count }) => computeShare(base_count, audience.base_count));
+  const scale = Math.max(computeShare(audience.tags[0].count, audience.count), ...baselines);
+  const rows = audience.tags.map(({ tag, count }, row) => {
     const share = computeShare(count, audience.count);
-    const baseline = baselines.get(tag) ?? 0;
+    const baseline = baselines[row];
     const bar = createElement("div", { className: "bar" }, createElement("span"), createElement("i"));
     const title = `Narrow the audience to ${tag}`;
     return [

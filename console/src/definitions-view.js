@@ -67,7 +67,7 @@ export class DefinitionsView {
   /** @param {Definition} definition */
   #createRow(definition) {
     const reference = `@${quoteTag(definition.name)}`;
-    const href = formatFragment({ view: "", expression: reference, prefix: "", comparisons: [] });
+    const href = formatFragment({ view: "", expression: reference, prefix: "", comparisons: [], report: {} });
     const createButton = (/** @type {string} */ label, /** @type {() => void} */ onclick) => {
       const value = `${label} ${reference}`;
       return createElement("button", { value, ariaLabel: value, disabled: !this.#mayWrite, onclick }, label);

@@ -93,6 +93,19 @@ export function createTable(className, headers, rows) {
   );
 }
 
+/** The browser reads the blob after the click has returned. */
+const DOWNLOAD_URL_LIFETIME_MILLIS = 60_000;
+
+/**
+ * @param {Blob} blob
+ * @param {string} fileName
+ */
+export function saveFile(blob, fileName) {
+  const href = URL.createObjectURL(blob);
+  createElement("a", { href, download: fileName }).click();
+  setTimeout(() => URL.revokeObjectURL(href), DOWNLOAD_URL_LIFETIME_MILLIS);
+}
+
 const NOTIFICATION_MILLIS = 4000;
 let notificationTimer = 0;
 

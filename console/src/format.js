@@ -16,6 +16,16 @@ export function formatCompact(count) {
 export const formatDecimal = new Intl.NumberFormat(undefined, { minimumFractionDigits: 2, maximumFractionDigits: 2 })
   .format;
 
+const amountFormat = new Intl.NumberFormat(undefined, { maximumFractionDigits: 6 });
+
+/**
+ * Keeps every digit of a decimal, which a number would round.
+ * @param {string} decimal
+ */
+export function formatAmount(decimal) {
+  return amountFormat.format(/** @type {`${number}`} */ (decimal));
+}
+
 const formatPercent = new Intl.NumberFormat(undefined, { style: "percent", maximumFractionDigits: 1 }).format;
 
 /**

@@ -1,6 +1,8 @@
 // What a link shares. It lives in the URL's fragment, which browsers send to no server and no proxy log.
 
-/** @typedef {{ view: string, expression: string, prefix: string, comparisons: string[] }} LinkState */
+/** @typedef {{ view: string, expression: string, prefix: string, comparisons: string[], report: Record<string, string> }} LinkState */
+
+const REPORT_FIELDS = ["rows", "columns", "sum", "value", "bounds"];
 
 /** Browsers ignore or refuse frequent history updates; the lowest limit is Safari's 100 in 30 s. */
 const MIN_WRITE_INTERVAL_MILLIS = 350;
@@ -28,7 +30,13 @@ export function readLinkState() {
     expression: parameters.get("expression") ?? "",
     prefix: parameters.get("prefix") ?? "",
     comparisons: parameters.getAll("compare"),
+    report: Object.fromEntries(REPORT_FIELDS.map((name) => [name, parameters.get(name) ?? ""])),
   };
+}
+
+/** Returns the link's expression for an input of one line, which would drop a line break and join the words around it. */
+export function readExpressionLine() {
+  return readLinkState().expression.replace(/\s*\n\s*/g, " ");
 }
 
 export function formatLink() {
@@ -36,8 +44,11 @@ export function formatLink() {
 }
 
 /** @param {LinkState} state */
-export function formatFragment({ comparisons, ...fields }) {
-  const entries = [...Object.entries(fields), ...comparisons.map((expression) => ["compare", expression])];
+export function formatFragment({ comparisons, report, ...fields }) {
+  const entries = [
+    ...Object.entries({ ...fields, ...report }),
+    ...comparisons.map((expression) => ["compare", expression]),
+  ];
   return `#${new URLSearchParams(entries.filter(([, value]) => value !== ""))}`;
 }
 

@@ -7,13 +7,17 @@ import { DefinitionsView } from "./definitions-view.js";
 import { getElement } from "./dom.js";
 import { cancelIdTypeLoad, loadIdType } from "./id-type.js";
 import { formatFragment, readLinkState, writeAddressBar } from "./link-state.js";
+import { ReportsView } from "./reports-view.js";
 import { startSession } from "./session.js";
+import { UserView } from "./user-view.js";
 
 const definitionDialogs = new DefinitionDialogs();
 
 /** @type {Record<string, { show: (roles: string[]) => void, hide: () => void }>} */
 const views = {
   audience: new AudienceView(definitionDialogs),
+  reports: new ReportsView(),
+  user: new UserView(),
   definitions: new DefinitionsView(definitionDialogs),
   cluster: new ClusterView(),
 };
@@ -33,12 +37,9 @@ function showView() {
   }
 }
 
-for (const [id, view] of [
-  ["audience-link", ""],
-  ["definitions-link", "definitions"],
-  ["cluster-link", "cluster"],
-]) {
-  const link = getElement(id, HTMLAnchorElement);
+for (const name of Object.keys(views)) {
+  const view = name === "audience" ? "" : name;
+  const link = getElement(`${name}-link`, HTMLAnchorElement);
   // The link keeps the audience, which has changed since the page was loaded.
   link.addEventListener("click", () => {
     writeAddressBar();

@@ -21,6 +21,10 @@ const isTagList = createListValidator((entry) => isString(entry?.tag) && isCount
 
 /** @type {Record<string, Validator>} */
 const VALIDATORS_BY_OPERATION = {
+  "POST aggregate": ({ count, sum }) => isCount(count) && isString(sum),
+  "POST crosstab": ({ labels, counts }) =>
+    createListValidator(createListValidator(isString))(labels) && createListValidator(isCount)(counts),
+  "POST users/lookup": ({ known, tags }) => typeof known === "boolean" && Array.isArray(tags),
   "POST breakdown": ({ count, tags }) => isCount(count) && isTagList(tags),
   "GET cluster": ({ id_type }) => isString(id_type),
   "POST count": ({ count }) => isCount(count),

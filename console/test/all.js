@@ -6,5 +6,6 @@ import "./console.test.js";
 import "./input.test.js";
 import "./figures.test.js";
 import "./definitions.test.js";
+import "./reports.test.js";
 import "./outcomes.test.js";
 import "./faults.test.js";

@@ -1,0 +1,84 @@
+// The totals of an audience's values, and their distribution.
+
+import { postJson } from "./api.js";
+import { createElement, createPlaceholder, createTable, setVariables } from "./dom.js";
+import { computeShare, formatAmount, formatCount, formatShare } from "./format.js";
+
+const MAX_BUCKET_COUNT = 12;
+
+/** A bound is a value, so it has at most this many decimal places and an absolute value below the limit. */
+const MAX_SCALE = 6;
+const VALUE_LIMIT = 1e12;
+
+/**
+ * @param {string} expression
+ * @param {string} value
+ * @param {string} boundsText numbers between commas, semicolons or spaces; "" chooses them
+ * @param {AbortSignal} signal
+ * @returns {Promise<import("./reports-view.js").Report>}
+ */
+export async function loadHistogram(expression, value, boundsText, signal) {
+  let bounds = boundsText.split(/[\s,;]+/).filter(Boolean);
+  if (bounds.length === 0) {
+    const { minimum = "0", maximum = "0", sum } = await postJson("aggregate", { expression, value }, signal);
+    bounds = chooseBounds(Number(minimum), Number(maximum), !`${minimum}${maximum}${sum}`.includes("."));
+  }
+  const request = { expression, value, bounds };
+  const query = { path: "aggregate", request };
+  const response = await postJson("aggregate", request, signal);
+  if (response.count === 0) {
+    return { query, response, content: [createPlaceholder("No user of the audience has this value.")] };
+  }
+  /** @type {number[]} */
+  const counts = response.histogram ?? [response.count];
+  const rows = counts.map((count, bucket) => {
+    const bar = createElement("div", { className: "bar" }, createElement("span"));
+    return [
+      describeBucket(bounds[bucket - 1], bounds[bucket]),
+      setVariables(bar, { share: computeShare(count, Math.max(...counts)) }),
+      formatCount(count),
+      formatShare(computeShare(count, response.count)),
+    ];
+  });
+  const totals = [
+    ["Users", formatCount(response.count)],
+    ["Sum", formatAmount(response.sum)],
+    ["Mean", formatAmount(response.mean)],
+    ["Minimum", formatAmount(response.minimum)],
+    ["Maximum", formatAmount(response.maximum)],
+  ].map(([name, text]) => createElement("div", {}, createElement("dt", {}, name), createElement("dd", {}, text)));
+  const content = [
+    createElement("dl", { className: "report-totals" }, ...totals),
+    createTable("breakdown-table", ["Value", "", "Users", "Share"], rows),
+  ];
+  return { query, response, content };
+}
+
+/**
+ * Returns the multiples of 1, 2 or 5 times a power of ten that lie above `minimum` and not above `maximum`.
+ * @param {number} minimum
+ * @param {number} maximum
+ * @param {boolean} hasOnlyIntegers
+ */
+export function chooseBounds(minimum, maximum, hasOnlyIntegers) {
+  const minStep = Math.max((maximum - minimum) / (MAX_BUCKET_COUNT - 1), hasOnlyIntegers ? 1 : 10 ** -MAX_SCALE);
+  const exponent = Math.floor(Math.log10(minStep));
+  const step = ([1, 2, 5].find((factor) => factor * 10 ** exponent >= minStep) ?? 10) * 10 ** exponent;
+  const bounds = Array.from({ length: MAX_BUCKET_COUNT }, (_, index) =>
+    ((Math.floor(minimum / step) + index) * step).toFixed(Math.min(MAX_SCALE, Math.max(0, -exponent))),
+  );
+  return [...new Set(bounds)].filter(
+    (bound) => Number(bound) > minimum && Number(bound) <= maximum && Math.abs(Number(bound)) < VALUE_LIMIT,
+  );
+}
+
+/**
+ * @param {string | undefined} lowerBound
+ * @param {string | undefined} upperBound
+ */
+function describeBucket(lowerBound, upperBound) {
+  if (lowerBound === undefined) {
+    return upperBound === undefined ? "All" : `Below ${formatAmount(upperBound)}`;
+  }
+  return `${formatAmount(lowerBound)} ${upperBound === undefined ? "or more" : `to below ${formatAmount(upperBound)}`}`;
+}
