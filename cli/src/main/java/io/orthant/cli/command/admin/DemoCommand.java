@@ -11,6 +11,8 @@ import java.io.IOException;
 import java.io.Writer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.LocalDate;
+import java.time.ZoneId;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
@@ -25,7 +27,8 @@ public final class DemoCommand implements Callable<Integer> {
             "ALL",
             "(sports AND travel) BUT NOT churned",
             "\"bought shoes\" AND country:DE",
-            "ANY(visited:2027-03-*) AND AT_LEAST(2, sports, travel, autos)");
+            "ANY(visited:2027-03-*) AND AT_LEAST(2, sports, travel, autos)",
+            "@" + SampleTables.DEFINITION);
 
     @Option(
             names = "--data-dir",
@@ -64,7 +67,14 @@ public final class DemoCommand implements Callable<Integer> {
             long pairCount = client.importData(
                     ImportFormat.BUNDLE, null, false, data.join().toBundle());
             System.out.println("Loaded " + Terminal.formatNumber(pairCount) + " (tag, user) pairs of "
-                    + Terminal.formatNumber(SampleData.USER_COUNT) + " sample users.\n");
+                    + Terminal.formatNumber(SampleData.USER_COUNT) + " sample users.");
+            new SampleTables(
+                            data.join(),
+                            LocalDate.now(ZoneId.of(client.getTimeZone().timeZone())))
+                    .loadTables(client, directory);
+            System.out.println("Loaded profiles.csv, orders.csv and views.csv of "
+                    + Terminal.formatNumber(SampleTables.CUSTOMER_COUNT) + " of them from " + directory
+                    + ", and defined @" + SampleTables.DEFINITION + " as:\n" + SampleTables.QUESTION.indent(2));
             Writer output = Terminal.openWriter();
             TableOutput.writeTable(
                     output,
@@ -95,6 +105,8 @@ public final class DemoCommand implements Callable<Integer> {
                 The cluster keeps running. The web console is at %2$s/ and these work too:
                   %1$s count 'sports AND NOT churned'%3$s
                   %1$s breakdown sports --prefix age:%3$s
+                  %1$s crosstab @target --by country: --by-expressions 'age < 30; age >= 30' --value 'SUM(spend:*)'%3$s
+                  %1$s user 7 --explain @target%3$s
                   %1$s export 'travel AND country:JP' --output audience.txt%3$s
                   curl %2$s/v1/count -H 'Content-Type: application/json' -d '{"expression": "sports AND travel"}'
                 Stop it with:

@@ -58,6 +58,20 @@ final class SampleData {
         return bytes.toByteArray();
     }
 
+    boolean hasTag(int userId, String tag) {
+        RoaringBitmap members = usersByTag.get(tag);
+        return members != null && members.contains(userId);
+    }
+
+    /** Returns an age within the user's age group. */
+    int drawAge(int userId, SplittableRandom random) {
+        int group = IntStream.range(0, AGES.size())
+                .filter(index -> hasTag(userId, "age:" + AGES.get(index)))
+                .findFirst()
+                .orElseThrow();
+        return random.nextInt(Math.max(18, 15 + 10 * group), 25 + 10 * group);
+    }
+
     private void addIf(boolean isMember, String tag, int userId) {
         if (isMember) {
             usersByTag.computeIfAbsent(tag, name -> new RoaringBitmap()).add(userId);
