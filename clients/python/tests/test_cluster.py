@@ -255,6 +255,11 @@ def test_reports(client: Client) -> None:
     signs = {"gain": "report:x > 0", "loss": "report:x < 0"}
     crosstab = client.get_crosstab(audience, [prefix("report:"), signs], value="report:x")
     assert crosstab.to_frame().to_dict("index")["report:x", "loss"] == {"count": 1, "sum": Decimal(-4)}
+    assert client.get_crosstab(audience, ["report:*", "report:x > 0"]).counts == {("report:x", "report:x > 0"): 1}
+    breakdown = client.get_breakdown("report:x > 0", prefix="report:", base="report:x", sort="index", min_count=1)
+    assert breakdown.to_frame().to_dict("index") == {
+        "report:x": {"count": 1, "share": 1, "base_count": 2, "index": 100}
+    }
     user = client.look_up_user(first, prefix="report:", explain="NOT report:x > 0")
     assert user == orthant.User(True, False, {"report:x": Decimal("1.5")}, False, {"report:x > 0": True})
 

@@ -195,7 +195,7 @@ class Client:
     def get_crosstab(
         self,
         expression: Expression | str,
-        dimensions: Iterable[Prefix | Mapping[str, Expression | str]],
+        dimensions: Iterable[Prefix | str | Mapping[str, Expression | str]],
         *,
         value: Quantity | str | None = None,
         from_id: int = 0,
@@ -203,7 +203,10 @@ class Client:
         allow_unknown_tags: bool = False,
         today: date | str | None = None,
     ) -> Crosstab:
-        """Count an audience per cell of two or three dimensions, each a ``prefix(...)`` or expressions by name."""
+        """Count an audience per cell of two or three dimensions, each a ``prefix(...)`` or expressions by name.
+
+        A string is a prefix followed by ``*``, or expressions between semicolons.
+        """
         fields = _encode_options(from_id, to_id, allow_unknown_tags, today)
         fields.update(
             expression=_list_texts([expression])[0],
@@ -439,7 +442,7 @@ class Client:
         ``replace`` refuses to leave a tag or a tag column with less than half of its members unless ``allow_shrink``
         is set. ``allow_empty`` implies that, and also accepts a file without users.
 
-        ``replace_prefix`` makes a table of pairs the whole content of the tags with that prefix, which all switch
+        ``replace_prefix`` makes a table the whole content of the tags with that prefix, which all switch
         together. It implies ``replace``, whose limit then applies to the whole prefix.
 
         Each value in ``tag_columns`` becomes the tag ``column:value`` of the user in ``id_column``. A few
@@ -788,11 +791,13 @@ def _get_text(value: Quantity | str) -> str:
     return value.text if isinstance(value, Quantity) else _convert_name("value", value)
 
 
-def _encode_dimension(dimension: Prefix | Mapping[str, Expression | str]) -> dict[str, Any]:
+def _encode_dimension(dimension: Prefix | str | Mapping[str, Expression | str]) -> dict[str, Any] | str:
+    if isinstance(dimension, str):
+        return convert_to_text(dimension)
     if isinstance(dimension, Prefix):
         return {"prefix": dimension.text}
     if not isinstance(dimension, Mapping):
-        raise TypeError(f"a dimension must be a prefix(...) or a dict of expressions, but is {dimension!r}")
+        raise TypeError(f"a dimension must be a prefix(...), a str or a dict of expressions, but is {dimension!r}")
     texts = _list_texts(dimension.values())
     return {"expressions": [{"name": name, "expression": text} for name, text in zip(dimension, texts, strict=True)]}
 

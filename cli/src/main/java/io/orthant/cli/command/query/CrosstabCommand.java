@@ -11,6 +11,7 @@ import io.orthant.server.http.endpoint.ResultTable;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
@@ -26,7 +27,7 @@ public final class CrosstabCommand implements Callable<Integer> {
                 names = "--by",
                 required = true,
                 paramLabel = "PREFIX",
-                description = "A dimension of the tags with this prefix.")
+                description = "A dimension of the tags with this prefix, which may end with *.")
         @Nullable
         String prefix;
 
@@ -39,7 +40,10 @@ public final class CrosstabCommand implements Callable<Integer> {
         String expressions;
 
         Dimension toDimension() {
-            return expressions == null ? new Dimension(prefix, null) : Dimension.parse(expressions);
+            if (prefix == null) {
+                return Dimension.parse(Objects.requireNonNull(expressions));
+            }
+            return prefix.endsWith("*") ? Dimension.parse(prefix) : Dimension.ofPrefix(prefix);
         }
     }
 

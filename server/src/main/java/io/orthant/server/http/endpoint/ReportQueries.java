@@ -54,7 +54,7 @@ final class ReportQueries {
         Parameters parameters = request.getParameters();
         return runQuery(
                 request,
-                List.of(parameters.require(EXPRESSION), parameters.require(ReportFields.VALUE) + COMPARISON_SUFFIX),
+                List.of(parameters.require(EXPRESSION), createComparison(parameters.require(ReportFields.VALUE))),
                 options,
                 expansion -> reports.computeAggregate(
                         expansion.getExpression(),
@@ -106,7 +106,7 @@ final class ReportQueries {
         List<String> texts = new ArrayList<>(List.of(audience));
         axes.forEach(axis -> axis.forEach(named -> texts.add(named.expression())));
         if (value != null) {
-            texts.add(value + COMPARISON_SUFFIX);
+            texts.add(createComparison(value));
         }
         List<List<String>> labels = axes.stream()
                 .map(axis -> axis.stream().map(NamedExpression::name).toList())
@@ -150,6 +150,14 @@ final class ReportQueries {
         OperandMemory.reserveMemory(request, texts.subList(1, texts.size()), 0);
         return new RequestExpander(definitions, request, texts, null)
                 .runQuery(options, expansion -> request.cancelOnDisconnect(query.apply(expansion)));
+    }
+
+    private static String createComparison(String value) {
+        if (value.strip().startsWith("@")) {
+            throw Parameters.createError("value must be a tag or SUM(...), but the definition "
+                    + TagNames.describe(value) + " stands for users");
+        }
+        return value + COMPARISON_SUFFIX;
     }
 
     /** Returns {@code comparison}, and throws unless its left side is a tag or a sum. */
