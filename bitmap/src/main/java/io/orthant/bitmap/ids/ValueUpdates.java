@@ -10,15 +10,20 @@ import java.util.stream.LongStream;
 /** Reads and filters the pairs of an update whose kind {@link UpdateBatch.Kind#hasValues}. */
 public final class ValueUpdates {
     /** @param userId a {@link Long} or a {@link StringId} */
-    public record Pair(Object userId, long millionths) {}
+    public record Pair(Object userId, long millionths) {
+        public long getPosition() {
+            return userId instanceof StringId stringId ? stringId.getPosition() : (Long) userId;
+        }
+    }
 
     private ValueUpdates() {}
 
-    /** Returns the pairs in the order of their IDs. */
+    /** Returns the pairs in the order of their IDs. In a kind without values, each has 0. */
     public static List<Pair> listPairs(UpdateBatch.Cursor update) {
         List<Pair> pairs = new ArrayList<>();
+        boolean hasValues = update.getKind().hasValues();
         for (Object userId : listIds(update.getIds())) {
-            pairs.add(new Pair(userId, update.getValue(pairs.size())));
+            pairs.add(new Pair(userId, hasValues ? update.getValue(pairs.size()) : 0));
         }
         return pairs;
     }
@@ -63,7 +68,7 @@ public final class ValueUpdates {
         return batch.skipsUnknownUsers() ? result.build().restrictToKnownUsers() : result.build();
     }
 
-    /** Appends {@code update} with only {@code pairs}, which are in the order of {@link #listPairs}. */
+    /** Appends {@code update}, which is no assignment, with only {@code pairs}, which are in the order of {@link #listPairs}. */
     public static void appendPairs(UpdateBatch.Builder batch, UpdateBatch.Cursor update, List<Pair> pairs) {
         IdSet.Builder ids = new IdSet.Builder();
         LongStream.Builder values = LongStream.builder();
@@ -75,9 +80,13 @@ public final class ValueUpdates {
             }
             values.add(pair.millionths());
         }
-        batch.appendValues(
-                update.getKind(),
-                update.getTag(),
-                new IdValues(ids.build(), values.build().toArray()));
+        if (update.getKind().hasValues()) {
+            batch.appendValues(
+                    update.getKind(),
+                    update.getTag(),
+                    new IdValues(ids.build(), values.build().toArray()));
+        } else {
+            batch.append(update.getKind(), update.getTag(), ids.build());
+        }
     }
 }

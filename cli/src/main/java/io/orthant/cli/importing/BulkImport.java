@@ -14,6 +14,7 @@ import io.orthant.client.OrthantException;
 import io.orthant.client.api.ImportFormat;
 import io.orthant.client.api.ImportParameters;
 import io.orthant.client.api.ImportResponse;
+import io.orthant.client.api.ReplacedPrefix;
 import io.orthant.client.api.TableColumns;
 import io.orthant.client.api.UserMatches;
 import io.orthant.server.ingest.Importer;
@@ -97,6 +98,9 @@ public final class BulkImport {
     /** Whether each request replaces a part of a prefix. */
     private volatile boolean sendsParts;
 
+    /** Unless null, the one request of profiles or events becomes the whole content of this prefix. */
+    private volatile @Nullable ReplacedPrefix wholePrefix;
+
     /** Whether {@link InputCheck} has read all sources. */
     private volatile boolean isChecked;
 
@@ -170,6 +174,13 @@ public final class BulkImport {
         if (increment != null) {
             increment.finishImport();
         }
+    }
+
+    /** Like {@link #replacePrefix}, for profiles and events, with settings that replace. All tags switch together. */
+    public void replacePrefixWithRows(List<Path> paths, ReplacedPrefix prefix)
+            throws IOException, InterruptedException {
+        wholePrefix = prefix;
+        importPaths(paths, false);
     }
 
     /** Like {@link #importPaths}, but the input becomes the whole content of a prefix. */
@@ -345,7 +356,9 @@ public final class BulkImport {
     private long uploadBody(ImportParameters parameters, InputStream body) throws IOException {
         AtomicLong sentBytes = new AtomicLong();
         try {
-            ImportResponse response = client.importData(parameters, Source.countBytes(body, sentBytes::addAndGet));
+            ImportResponse response = client.importData(
+                    wholePrefix == null ? parameters : parameters.withReplacedPrefix(wholePrefix),
+                    Source.countBytes(body, sentBytes::addAndGet));
             return recordResponse(response);
         } catch (IOException e) {
             boolean mayBeImported = !parameters.replace() && sentBytes.get() > Importer.VALIDATED_BODY_BYTES;

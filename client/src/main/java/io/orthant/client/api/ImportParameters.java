@@ -38,6 +38,10 @@ public record ImportParameters(
         this(format, tag, replace, allowEmpty, TableColumns.DEFAULT);
     }
 
+    public ImportParameters withReplacedPrefix(ReplacedPrefix prefix) {
+        return new ImportParameters(format, tag, true, allowEmpty, columns, allowShrink, prefix);
+    }
+
     /** Replaces all tags of {@code replacedPrefix} together, with a table of pairs or a bundle. */
     public static ImportParameters ofPrefix(
             ImportFormat format, ReplacedPrefix replacedPrefix, boolean allowEmpty, boolean allowShrink) {

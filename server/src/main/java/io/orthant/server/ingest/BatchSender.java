@@ -6,7 +6,6 @@ import io.orthant.client.FailedRange;
 import io.orthant.client.OrthantException;
 import io.orthant.client.api.UserMatches;
 import io.orthant.server.coordinator.write.WriteCoordinator;
-import io.orthant.server.coordinator.write.protocol.WriteOptions;
 import io.orthant.server.ingest.batch.ImportBatch;
 import io.orthant.server.ingest.batch.ImportOptions;
 import io.orthant.server.replica.range.ImportLanes;
@@ -214,10 +213,6 @@ final class BatchSender {
         }
         durableCount += oldest.batch().submittedCount();
         durablePosition = oldest.batch().endPosition();
-    }
-
-    WriteOptions getWriteOptions() {
-        return options.write();
     }
 
     /**

@@ -15,12 +15,17 @@ import io.orthant.server.coordinator.write.protocol.WriteOptions;
 import io.orthant.server.ingest.batch.ImportBatch;
 import io.orthant.server.ingest.batch.ImportOptions;
 import io.orthant.server.ingest.batch.InvalidImportException;
+import io.orthant.server.ingest.format.ImportTargets;
 import java.io.Closeable;
 import java.io.IOException;
-import java.util.HashSet;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HexFormat;
+import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
@@ -28,50 +33,105 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Loads rows whose tags come from a template, if they are summed or replace those tags. It reads the whole input before it writes, since
- * only then are the tags and the sums known. They then switch in atomically, or are sent as increments.
+ * only then are the tags and the sums known. They are then sent as increments, or switch in atomically: all together, or
+ * beyond {@link #MAX_PART_NAME_BYTES} in <em>parts</em>, one after another.
  */
 final class EventLoader implements ImportBatch.Sink, Closeable {
     /** Every range stores the names of a replace in one record. This holds about 40,000 ordinary ones. */
-    private static final int MAX_NAME_BYTES = 1 << 20;
+    private static final int MAX_PART_NAME_BYTES = 1 << 20;
+
+    /** The heap of a tag in {@link #partsByTag} and in its part, besides its characters. */
+    private static final int TAG_OVERHEAD_BYTES = 96;
+
+    /** Half of the heap that admits one import. */
+    private static final long MAX_TAG_HEAP_BYTES = 64 << 20;
+
+    /** Tags that switch together, and their sums. */
+    private static final class Part {
+        final List<String> tags = new ArrayList<>();
+        final BatchSpool sums;
+        long nameBytes;
+
+        Part(BatchSpool sums) {
+            this.sums = sums;
+        }
+    }
 
     private final TagReplacer.Context context;
     private final ImportOptions options;
     private final BatchSender sender;
     private final PairSummer summer;
-    private final BatchSpool sums;
+    private final Supplier<BatchSpool> spoolFactory;
     private final DenseRegions regions = new DenseRegions();
-    private final Set<String> tags = new HashSet<>();
+    private final List<Part> parts = new ArrayList<>();
+
+    /** Empty unless the replace names its targets, which increments and a replace of a prefix do not. */
+    private final Map<String, Part> partsByTag = new HashMap<>();
+
     private final AtomicLong overflowCount = new AtomicLong();
     private final AtomicReference<@Nullable String> firstOverflow = new AtomicReference<>();
-    private long nameBytes;
+    private long tagHeapBytes;
 
     EventLoader(
-            TagReplacer.Context context, ImportOptions options, BatchSender sender, Supplier<BatchSpool> spoolFactory) {
+            TagReplacer.Context context,
+            ImportOptions options,
+            BatchSender sender,
+            Supplier<BatchSpool> spoolFactory,
+            Executor executor) {
         this.context = context;
         this.options = options;
         this.sender = sender;
-        summer = new PairSummer(spoolFactory);
-        sums = spoolFactory.get();
+        this.spoolFactory = spoolFactory;
+        summer = new PairSummer(spoolFactory, executor);
+        parts.add(new Part(spoolFactory.get()));
     }
 
     @Override
     public void acceptBatch(ImportBatch batch) {
         options.scope().checkBatch(batch.updates());
-        for (UpdateBatch.Cursor update = batch.updates().openCursor(); options.isAtomic() && update.next(); ) {
-            nameBytes += tags.add(update.getTag()) ? update.getTagLength() : 0;
-            if (nameBytes > MAX_NAME_BYTES) {
-                throw new OrthantException(
-                        ErrorCode.LIMIT_EXCEEDED,
-                        "by " + batch.endPosition() + ", tag_template gives " + tags.size()
-                                + " tags, whose names exceed " + MAX_NAME_BYTES
-                                + " bytes; import fewer days at once, or pass increment_id");
+        if (options.replacedTags() != null) {
+            ImportTargets.checkReplacedTags(batch, options.replacedTags());
+        } else if (options.isAtomic()) {
+            for (UpdateBatch.Cursor update = batch.updates().openCursor(); update.next(); ) {
+                if (!partsByTag.containsKey(update.getTag())) {
+                    addTag(update.getTag(), update.getTagLength(), batch.endPosition());
+                }
             }
         }
-        try {
-            summer.acceptBatch(batch);
-        } catch (IllegalArgumentException e) {
-            throw new OrthantException(ErrorCode.INVALID_REQUEST, String.valueOf(e.getMessage()), e);
+        summer.acceptBatch(batch);
+    }
+
+    private void addTag(String tag, int nameBytes, String position) {
+        tagHeapBytes += TAG_OVERHEAD_BYTES + nameBytes;
+        if (tagHeapBytes > Math.min(MAX_TAG_HEAP_BYTES, context.heapBytes() / 16)) {
+            throw new OrthantException(
+                    ErrorCode.LIMIT_EXCEEDED,
+                    "by " + position + ", tag_template gives over " + partsByTag.size()
+                            + " tags, which is the limit of one import on this node; import fewer days at once, or pass increment_id");
         }
+        if (parts.getLast().nameBytes + nameBytes > MAX_PART_NAME_BYTES) {
+            parts.add(new Part(spoolFactory.get()));
+        }
+        parts.getLast().tags.add(tag);
+        parts.getLast().nameBytes += nameBytes;
+        partsByTag.put(tag, parts.getLast());
+    }
+
+    private void spoolSums(ImportBatch batch) {
+        if (parts.size() == 1) {
+            parts.getFirst().sums.acceptBatch(batch);
+            return;
+        }
+        Map<Part, UpdateBatch.Builder> builders = new LinkedHashMap<>();
+        for (UpdateBatch.Cursor update = batch.updates().openCursor(); update.next(); ) {
+            builders.computeIfAbsent(
+                            Objects.requireNonNull(partsByTag.get(update.getTag())), _ -> new UpdateBatch.Builder())
+                    .appendUpdate(update);
+        }
+        builders.forEach((part, builder) -> {
+            UpdateBatch updates = builder.build();
+            part.sums.acceptBatch(new ImportBatch(updates, updates.getPairCount(), true, false, ""));
+        });
     }
 
     /** Writes the sums, and returns their number. Call it once, after the last batch. */
@@ -82,7 +142,7 @@ final class EventLoader implements ImportBatch.Sink, Closeable {
         try {
             summer.drainSums(kind, batch -> {
                 regions.addBatch(batch.updates());
-                sums.acceptBatch(batch);
+                spoolSums(batch);
             });
         } catch (IllegalArgumentException e) {
             throw new InvalidImportException(String.valueOf(e.getMessage()));
@@ -92,22 +152,54 @@ final class EventLoader implements ImportBatch.Sink, Closeable {
     }
 
     private long replaceTags() throws IOException {
-        if (tags.isEmpty()) {
+        if (parts.getFirst().sums.getByteCount() == 0) {
             if (options.replaces() && !options.allowsEmpty()) {
                 throw new InvalidImportException(
                         "the input names no tag, as after a failed export; to accept that, pass allow_empty=true");
             }
-            return 0;
+            if (options.replacedTags() == null) {
+                return 0;
+            }
         }
-        TagSet targets = new TagSet(List.copyOf(tags), List.of());
-        try (TagReplacer replacer =
-                new TagReplacer(context, targets, sender, options.write().timeout())) {
-            if (!options.replaces()) {
+        // Each part is checked again under its lock, but a refusal should precede the first switch.
+        for (int index = 1; index < parts.size() && !options.replaces(); index++) {
+            try (TagReplacer replacer = createReplacer(parts.get(index))) {
                 replacer.checkTargetsAreEmpty();
             }
-            sums.drainBatches(replacer, false);
-            return replacer.finishReplacement(options.allowsShrink() || options.allowsEmpty());
         }
+        long pairCount = 0;
+        int switchedTagCount = 0;
+        for (Part part : parts) {
+            try (TagReplacer replacer = createReplacer(part)) {
+                if (!options.replaces()) {
+                    replacer.checkTargetsAreEmpty();
+                }
+                part.sums.drainBatches(replacer, false);
+                pairCount = replacer.finishReplacement(options.allowsShrink() || options.allowsEmpty());
+                switchedTagCount += part.tags.size();
+            } catch (OrthantException e) {
+                throw switchedTagCount == 0
+                        ? e
+                        : e.toPartialWriteFailure(switchedTagCount + " of " + partsByTag.size()
+                                + " tags are imported; repeat the import with mode=replace");
+            }
+        }
+        return pairCount;
+    }
+
+    private TagReplacer createReplacer(Part part) {
+        TagSet targets = options.replacedTags() == null
+                ? new TagSet(part.tags, List.of())
+                : TagSet.ofInterval(options.replacedTags());
+        // A producer's sequence commits once, so further parts would be skipped as its duplicates.
+        boolean isFirst = parts.indexOf(part) == 0;
+        return new TagReplacer(
+                context,
+                targets,
+                sender,
+                isFirst
+                        ? options.write()
+                        : WriteOptions.withTimeout(options.write().timeout()));
     }
 
     /** Each batch has a producer of its own, so a repetition skips exactly the parts that the ranges have applied. */
@@ -127,7 +219,7 @@ final class EventLoader implements ImportBatch.Sink, Closeable {
                         return reply.result();
                     });
         };
-        sums.drainBatches(batch -> sender.sendBatch(batch, writer), false);
+        parts.getFirst().sums.drainBatches(batch -> sender.sendBatch(batch, writer), false);
         long pairCount = sender.finishImport();
         if (overflowCount.get() > 0) {
             sender.recordCommitStart();
@@ -156,6 +248,6 @@ final class EventLoader implements ImportBatch.Sink, Closeable {
     @Override
     public void close() {
         summer.close();
-        sums.close();
+        parts.forEach(part -> part.sums.close());
     }
 }

@@ -123,8 +123,7 @@ public final class Importer {
                 List<String> ignoredColumns = readBody(countedBody, options, tag, sender::sendBatch);
                 return createResponse(sender.finishImport(), ignoredColumns, sender);
             }
-            try (TagReplacer replacer = new TagReplacer(
-                    replaceContext, targets, sender, options.write().timeout())) {
+            try (TagReplacer replacer = new TagReplacer(replaceContext, targets, sender, options.write())) {
                 List<String> ignoredColumns = readBody(countedBody, options, tag, replacer);
                 return createResponse(
                         replacer.finishReplacement(options.allowsShrink() || options.allowsEmpty()),
@@ -142,8 +141,8 @@ public final class Importer {
                         replaceContext,
                         options,
                         sender,
-                        () -> new BatchSpool(
-                                environment.disk(), nextImportId.getAndIncrement(), SUM_SPOOL_HEAP_BYTES))) {
+                        () -> new BatchSpool(environment.disk(), nextImportId.getAndIncrement(), SUM_SPOOL_HEAP_BYTES),
+                        createAccount(options))) {
             List<String> ignoredColumns = readTables(content, options, null, loader);
             return createResponse(loader.writeSums(), ignoredColumns, sender);
         }

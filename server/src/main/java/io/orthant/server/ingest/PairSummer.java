@@ -1,155 +1,210 @@
 package io.orthant.server.ingest;
 
-import io.orthant.bitmap.Decimals;
 import io.orthant.bitmap.IdInterval;
-import io.orthant.bitmap.expression.TagNames;
-import io.orthant.bitmap.ids.IdSet;
-import io.orthant.bitmap.ids.IdSets;
 import io.orthant.bitmap.ids.StringId;
 import io.orthant.bitmap.ids.UpdateBatch;
 import io.orthant.bitmap.ids.UpdateBatch.Kind;
+import io.orthant.bitmap.ids.ValueUpdates;
+import io.orthant.bitmap.ids.ValueUpdates.Pair;
 import io.orthant.server.ingest.batch.ImportBatch;
 import io.orthant.server.ingest.batch.RowCollector;
 import io.orthant.server.ingest.batch.RowSink.Target;
 import java.io.Closeable;
 import java.io.IOException;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.HashMap;
+import java.util.Deque;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
-import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.Executor;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /**
- * Adds up the values of each pair over a whole input, in bounded memory, by hash aggregation. Sums that outgrow the heap go to
- * partitions on the disk, and another instance sums each of those. Equal inputs give equal batches in the same order.
+ * Adds up the values of each pair over a whole input, in bounded memory. It distributes the pairs to partitions by a hash, which keeps
+ * them sorted and needs no table. A partition that is too large is distributed again, and the others are summed in parallel. Equal inputs
+ * give equal batches in the same order.
  */
 final class PairSummer implements ImportBatch.Sink, Closeable {
-    /** About 20 MB with string IDs. It exceeds one tag's share of a chunk, which no partition divides. */
+    /** The pairs that are summed together. They take about 20 MB with string IDs. */
     static final int MAX_PAIR_COUNT = 1 << 17;
 
-    private static final int PARTITION_COUNT = 32;
+    private static final int MAX_PARTITION_COUNT = 32;
+    private static final int MAX_PENDING_SUM_COUNT = 3;
 
-    /** @param userId the position, if {@code stringId} is not null */
-    private record Pair(String tag, long userId, @Nullable StringId stringId) {
-        @Override
-        public int hashCode() {
-            // The default would give user n + 31 of one day's tag the hash code of user n of the next day's.
-            return Long.hashCode(tag.hashCode() * 0x9E3779B97F4A7C15L + userId);
+    /** A spool keeps an entry on the heap for each piece of about this many pairs. */
+    private static final int PIECE_PAIR_COUNT = 4096;
+
+    /** Only one pair that occurs in over {@link #MAX_PAIR_COUNT} batches fails to spread by then. */
+    private static final int MAX_DEPTH = 8;
+
+    private static final class Partition {
+        final BatchSpool spool;
+        UpdateBatch.Builder piece = new UpdateBatch.Builder();
+        List<Pair> updatePairs = new ArrayList<>();
+        int piecePairCount;
+        long pairCount;
+
+        Partition(BatchSpool spool) {
+            this.spool = spool;
         }
 
-        @Override
-        public boolean equals(@Nullable Object other) {
-            return other instanceof Pair pair
-                    && userId == pair.userId
-                    && tag.equals(pair.tag)
-                    && Objects.equals(stringId, pair.stringId);
+        void finishPiece() {
+            if (piecePairCount > 0) {
+                spool.acceptBatch(new ImportBatch(piece.build(), piecePairCount, true, false, ""));
+                pairCount += piecePairCount;
+                piece = new UpdateBatch.Builder();
+                piecePairCount = 0;
+            }
         }
     }
 
     private final Supplier<BatchSpool> spoolFactory;
+    private final Executor executor;
     private final int depth;
-    private final Map<Pair, Long> sums = new HashMap<>();
-    private final List<BatchSpool> partitions = new ArrayList<>();
 
-    PairSummer(Supplier<BatchSpool> spoolFactory) {
-        this(spoolFactory, 0);
+    /** How many low bits of a position the hash ignores. A tag's users of one chunk stay together if possible, which keeps the batches compact. */
+    private final int ignoredBitCount;
+
+    private final List<Partition> partitions = new ArrayList<>();
+
+    PairSummer(Supplier<BatchSpool> spoolFactory, Executor executor) {
+        this(spoolFactory, executor, 0, MAX_PARTITION_COUNT, IdInterval.CHUNK_BITS);
     }
 
-    private PairSummer(Supplier<BatchSpool> spoolFactory, int depth) {
+    private PairSummer(
+            Supplier<BatchSpool> spoolFactory, Executor executor, int depth, int partitionCount, int ignoredBitCount) {
         this.spoolFactory = spoolFactory;
+        this.executor = executor;
         this.depth = depth;
+        this.ignoredBitCount = ignoredBitCount;
+        for (int index = 0; index < partitionCount; index++) {
+            partitions.add(new Partition(spoolFactory.get()));
+        }
     }
 
-    /** Takes {@code INCREMENT}, and {@code ADD} as an increment by 0. Throws {@link IllegalArgumentException} if a sum is out of range. */
+    /** Takes {@code INCREMENT}, and {@code ADD} as an increment by 0. */
     @Override
     public void acceptBatch(ImportBatch batch) {
+        List<Partition> receivers = new ArrayList<>();
         for (UpdateBatch.Cursor update = batch.updates().openCursor(); update.next(); ) {
-            String tag = update.getTag();
-            IdSet.Cursor firstChunk = update.getIds();
-            boolean hasStrings = firstChunk.next() && firstChunk.hasStrings();
-            IdSet userIds = IdSets.collect(update.getIds());
-            List<Pair> pairs = hasStrings
-                    ? userIds.listStrings().stream()
-                            .map(userId -> new Pair(tag, userId.getPosition(), userId))
-                            .toList()
-                    : Arrays.stream(userIds.toArray())
-                            .mapToObj(userId -> new Pair(tag, userId, null))
-                            .toList();
-            for (int rank = 0; rank < pairs.size(); rank++) {
-                addValue(pairs.get(rank), update.getKind().hasValues() ? update.getValue(rank) : 0);
+            long seed = update.getTag().chars().asLongStream().reduce(depth, PairSummer::mixHash);
+            for (Pair pair : ValueUpdates.listPairs(update)) {
+                long hash = mixHash(seed, pair.getPosition() >>> ignoredBitCount);
+                Partition partition = partitions.get((int) Math.unsignedMultiplyHigh(hash, partitions.size()));
+                if (partition.updatePairs.isEmpty()) {
+                    receivers.add(partition);
+                }
+                partition.updatePairs.add(pair);
             }
-        }
-    }
-
-    private void addValue(Pair pair, long value) {
-        long sum = sums.merge(pair, value, Long::sum);
-        if (!Decimals.isValid(sum)) {
-            throw new IllegalArgumentException("the values of user "
-                    + (pair.stringId() == null ? Long.toString(pair.userId()) : pair.stringId()) + " for the tag "
-                    + TagNames.describe(pair.tag()) + " add up to " + Decimals.format(sum)
-                    + ", but the absolute value must be below 10^12");
-        }
-        if (sums.size() > MAX_PAIR_COUNT) {
-            spillSums();
-        }
-    }
-
-    private void spillSums() {
-        while (partitions.size() < PARTITION_COUNT) {
-            partitions.add(spoolFactory.get());
-        }
-        List<RowCollector> collectors = Stream.generate(() -> new RowCollector(Set.of()))
-                .limit(PARTITION_COUNT)
-                .toList();
-        sums.forEach((pair, sum) -> collectPair(collectors.get(findPartition(pair)), Kind.INCREMENT, pair, sum));
-        sums.clear();
-        for (int index = 0; index < PARTITION_COUNT; index++) {
-            if (collectors.get(index).getPairCount() > 0) {
-                partitions.get(index).acceptBatch(collectors.get(index).buildBatch());
+            for (Partition partition : receivers) {
+                ValueUpdates.appendPairs(partition.piece, update, partition.updatePairs);
+                partition.piecePairCount += partition.updatePairs.size();
+                partition.updatePairs = new ArrayList<>();
+                if (partition.piecePairCount >= PIECE_PAIR_COUNT) {
+                    partition.finishPiece();
+                }
             }
+            receivers.clear();
         }
     }
 
-    /** A tag's users of one chunk stay together, which keeps the batches compact. */
-    private int findPartition(Pair pair) {
-        long seed = new SplittableRandom(pair.userId() >>> IdInterval.CHUNK_BITS).nextLong();
-        for (int index = 0; index < pair.tag().length(); index++) {
-            seed = Long.rotateLeft(seed ^ pair.tag().charAt(index), 23) * 0x9E3779B97F4A7C15L;
-        }
-        return new SplittableRandom(seed + depth).nextInt(PARTITION_COUNT);
+    private static long mixHash(long hash, long value) {
+        long product = (hash ^ value) * 0x9E3779B97F4A7C15L;
+        return (product ^ product >>> 32) * 0xBF58476D1CE4E5B9L + 1;
     }
 
-    private static void collectPair(RowCollector collector, Kind kind, Pair pair, long sum) {
-        collector.beginRow(pair.userId(), pair.stringId());
-        collector.acceptUpdate(new Target(kind, pair.tag(), ""), sum);
-    }
-
-    /** Passes each pair to {@code sink} once, in an update of {@code kind}. Call it once. */
+    /**
+     * Passes each pair to {@code sink} once, in an update of {@code kind}. Call it once.
+     *
+     * @throws IllegalArgumentException if a sum is out of range
+     */
     void drainSums(Kind kind, ImportBatch.Sink sink) throws IOException {
-        if (!partitions.isEmpty()) {
-            spillSums();
-        } else if (!sums.isEmpty()) {
-            RowCollector collector = new RowCollector(Set.of());
-            sums.forEach((pair, sum) -> collectPair(collector, kind, pair, sum));
-            sums.clear();
-            sink.acceptBatch(collector.buildBatch());
-        }
-        for (BatchSpool partition : partitions) {
-            try (PairSummer summer = new PairSummer(spoolFactory, depth + 1)) {
-                partition.drainBatches(summer, false);
-                summer.drainSums(kind, sink);
+        Sums sums = new Sums(kind, sink);
+        drainPartitions(sums);
+        sums.startSum();
+        sums.passSums(0);
+    }
+
+    private void drainPartitions(Sums sums) throws IOException {
+        partitions.forEach(Partition::finishPiece);
+        long totalPairCount =
+                partitions.stream().mapToLong(partition -> partition.pairCount).sum();
+        for (Partition partition : partitions) {
+            if (partition.pairCount <= MAX_PAIR_COUNT || depth == MAX_DEPTH) {
+                sums.addPartition(partition);
+                continue;
+            }
+            int partitionCount = (int) Math.min(MAX_PARTITION_COUNT, 4 * partition.pairCount / MAX_PAIR_COUNT);
+            int bitCount = partition.pairCount == totalPairCount ? 0 : ignoredBitCount;
+            try (PairSummer summer = new PairSummer(spoolFactory, executor, depth + 1, partitionCount, bitCount)) {
+                partition.spool.drainBatches(summer, false);
+                summer.drainPartitions(sums);
             }
         }
     }
 
     @Override
     public void close() {
-        partitions.forEach(BatchSpool::close);
+        partitions.forEach(partition -> partition.spool.close());
+    }
+
+    /** Gathers whole partitions until they fill a batch, and sums that on the executor. */
+    private final class Sums {
+        private final Kind kind;
+        private final ImportBatch.Sink sink;
+        private final Deque<CompletableFuture<ImportBatch>> pendingSums = new ArrayDeque<>();
+        private List<UpdateBatch> pieces = new ArrayList<>();
+        private long pairCount;
+
+        Sums(Kind kind, ImportBatch.Sink sink) {
+            this.kind = kind;
+            this.sink = sink;
+        }
+
+        void addPartition(Partition partition) throws IOException {
+            if (pairCount + partition.pairCount > MAX_PAIR_COUNT) {
+                startSum();
+            }
+            partition.spool.drainBatches(piece -> pieces.add(piece.updates()), false);
+            pairCount += partition.pairCount;
+        }
+
+        void startSum() {
+            if (!pieces.isEmpty()) {
+                passSums(MAX_PENDING_SUM_COUNT - 1);
+                List<UpdateBatch> summands = pieces;
+                pendingSums.add(CompletableFuture.supplyAsync(() -> sumPieces(summands), executor));
+                pieces = new ArrayList<>();
+                pairCount = 0;
+            }
+        }
+
+        void passSums(int remainingCount) {
+            try {
+                while (pendingSums.size() > remainingCount) {
+                    sink.acceptBatch(pendingSums.remove().join());
+                }
+            } catch (CompletionException e) {
+                throw e.getCause() instanceof RuntimeException cause ? cause : e;
+            }
+        }
+
+        private ImportBatch sumPieces(List<UpdateBatch> summands) {
+            RowCollector collector = new RowCollector(Set.of());
+            for (UpdateBatch piece : summands) {
+                for (UpdateBatch.Cursor update = piece.openCursor(); update.next(); ) {
+                    Target target = new Target(kind, update.getTag(), "");
+                    for (Pair pair : ValueUpdates.listPairs(update)) {
+                        collector.beginRow(
+                                pair.getPosition(), pair.userId() instanceof StringId userId ? userId : null);
+                        collector.acceptUpdate(target, pair.millionths());
+                    }
+                }
+            }
+            UpdateBatch updates = collector.buildBatch().updates();
+            return new ImportBatch(updates, updates.getPairCount(), true, false, "");
+        }
     }
 }

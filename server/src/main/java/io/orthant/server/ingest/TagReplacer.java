@@ -7,9 +7,9 @@ import io.orthant.client.OrthantException;
 import io.orthant.server.coordinator.tags.TagCoordinator;
 import io.orthant.server.coordinator.tags.TagReplacement;
 import io.orthant.server.coordinator.write.WriteCoordinator;
+import io.orthant.server.coordinator.write.protocol.WriteOptions;
 import io.orthant.server.ingest.batch.ImportBatch;
 import io.orthant.server.placement.cluster.ClusterAdmin;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -27,7 +27,7 @@ final class TagReplacer implements ImportBatch.Sink, AutoCloseable {
     private final Context context;
     private final TagSet targets;
     private final BatchSender sender;
-    private final Duration timeout;
+    private final WriteOptions write;
 
     /** The bytes of members per sample. A range switches its staged members within one log entry, which must stay short. */
     private final long sampleBytes;
@@ -38,11 +38,11 @@ final class TagReplacer implements ImportBatch.Sink, AutoCloseable {
     private long unsampledBytes;
     private @Nullable TagReplacement replacement;
 
-    TagReplacer(Context context, TagSet targets, BatchSender sender, Duration timeout) {
+    TagReplacer(Context context, TagSet targets, BatchSender sender, WriteOptions write) {
         this.context = context;
         this.targets = targets;
         this.sender = sender;
-        this.timeout = timeout;
+        this.write = write;
         sampleBytes = Math.min(WriteCoordinator.MAX_BATCH_BYTES, context.heapBytes() / 12) / MAX_RANGE_SAMPLE_COUNT;
     }
 
@@ -94,7 +94,7 @@ final class TagReplacer implements ImportBatch.Sink, AutoCloseable {
     private TagReplacement provideReplacement() {
         if (replacement == null) {
             replacement = awaitResult(sender.checkConnection()
-                    .thenCompose(_ -> context.tagOperations().beginReplacement(targets, sender.getWriteOptions())));
+                    .thenCompose(_ -> context.tagOperations().beginReplacement(targets, write)));
         }
         return replacement;
     }
@@ -110,7 +110,7 @@ final class TagReplacer implements ImportBatch.Sink, AutoCloseable {
                 start--;
             }
             if (end - start >= MAX_RANGE_SAMPLE_COUNT && sampledIds.get((start + end) / 2) > firstIds[rangeIndex]) {
-                awaitResult(context.admin().split(sampledIds.get((start + end) / 2), timeout));
+                awaitResult(context.admin().split(sampledIds.get((start + end) / 2), write.timeout()));
             }
             end = start;
         }

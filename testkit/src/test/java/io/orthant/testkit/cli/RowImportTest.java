@@ -10,6 +10,7 @@ import io.orthant.client.OrthantClient;
 import io.orthant.client.api.IdType;
 import io.orthant.client.api.ImportFormat;
 import io.orthant.client.api.ImportParameters;
+import io.orthant.client.api.QueryOptions;
 import io.orthant.client.api.RowRules;
 import io.orthant.client.api.TableColumns;
 import java.io.IOException;
@@ -93,6 +94,56 @@ class RowImportTest {
         assertThat(client.count("'home town:Bonn' AND 'home town:Lyon'")).isEqualTo(1);
         // The column now has several tags per user, so a further row is no longer ambiguous.
         shell.runOrthant("import", "first.csv", "--tag-columns", "home town");
+    }
+
+    @Test
+    void replaceOfAPrefixTakesValuesAndEmptiesOtherTags() throws IOException {
+        Files.writeString(directory.resolve("scores.csv"), "user_id,model,score\n1,a,0.5\n2,a,2\n1,b,7\n");
+        Files.writeString(directory.resolve("new-scores.csv"), "user_id,model,score\n1,a,0.25\n3,c,4\n");
+        Files.writeString(directory.resolve("wide.csv"), "user_id,ml:a,ml:d\n1,9,\n2,8,1\n");
+        String command = "$ORTHANT import %s --replace-prefix ml: --tag-template '%s{model}' --sum score";
+        shell.runScript(command.formatted("scores.csv", "ml:"));
+
+        shell.runScript(command.formatted("new-scores.csv", "ml:"));
+        assertThat(shell.runScript(command.formatted("scores.csv", "other:") + " 2>&1 || true"))
+                .contains("is not among the replaced tags", "nothing was imported");
+        assertThat(client.countAll(List.of("ml:a == 0.25", "ml:c == 4", "ANY(ml:*)", "ml:b"), QueryOptions.DEFAULT)
+                        .counts())
+                .containsExactly(1, 1, 2, 0);
+
+        shell.runOrthant("import", "wide.csv", "--replace-prefix", "ml:", "--value-columns", "ml:a,ml:d");
+        assertThat(client.countAll(List.of("SUM(ml:*) == 9", "ml:c"), QueryOptions.DEFAULT)
+                        .counts())
+                .containsExactly(2, 0);
+    }
+
+    @Test
+    void eventsWhoseNamesExceedOneRecordLoadInParts() {
+        String prefix = "long".repeat(55);
+        int tagCount = 10_000;
+        TableColumns columns = TableColumns.DEFAULT.withRules(RowRules.ofEvents(prefix + ":{page}", null, true));
+        String rows = IntStream.range(0, 2 * tagCount)
+                .mapToObj(row -> "1," + row % tagCount + "\n")
+                .collect(Collectors.joining());
+        importTable(columns, false, "user_id,page\n2,last\n");
+
+        assertThatThrownBy(() -> importTable(columns, false, "user_id,page\n" + rows + "1,last\n"))
+                .hasMessageContainingAll("has members already", "nothing was imported");
+        assertThat(client.listTags(prefix, null, 10).tags()).hasSize(1);
+
+        importTable(columns, false, "user_id,page\n" + rows);
+        assertThat(client.count("SUM(" + prefix + ":*) == " + 2 * tagCount)).isEqualTo(1);
+        assertThat(client.dropPrefix(prefix)).isEqualTo(tagCount + 1);
+    }
+
+    @Test
+    void failedFormulaIsNoMissingNumber() {
+        TableColumns columns = TableColumns.DEFAULT.withRules(RowRules.ofEvents("formula", "amount", false));
+
+        assertThatThrownBy(() -> importTable(columns, false, "user_id,amount\n1,5\n1,#DIV/0!\n"))
+                .hasMessageContainingAll("line 3", "#DIV/0!", "nothing was imported");
+        importTable(columns, false, "user_id,amount\n1,5\n1,#N/A\n");
+        assertThat(client.count("formula == 5")).isEqualTo(1);
     }
 
     @Test

@@ -10,6 +10,7 @@ import io.orthant.cli.importing.source.ImportSettings;
 import io.orthant.cli.importing.source.ObjectDownloads;
 import io.orthant.client.OrthantClient;
 import io.orthant.client.api.ImportFormat;
+import io.orthant.client.api.ReplacedPrefix;
 import io.orthant.client.api.TableColumns;
 import io.orthant.client.api.UserMatches;
 import java.io.IOException;
@@ -132,10 +133,13 @@ public final class ImportCommand implements Callable<Integer> {
         if ((increments || incrementId != null) && (replaces || !columns.rules().hasSums())) {
             throw new IllegalArgumentException("--increment needs --sum or --count-rows, and excludes --replace");
         }
-        if (replacedPrefix != null && !columns.rules().isEmpty()) {
-            throw new IllegalArgumentException(
-                    "--replace-prefix takes no option for values, lists or templates; use --replace");
+        if (replacedPrefix != null
+                && (increments || incrementId != null || columns.rules().upserts())) {
+            throw new IllegalArgumentException("--replace-prefix excludes --increment and --upsert");
         }
+        // A bundle holds no values, so a node replaces the prefix of such rows as a whole.
+        boolean replacesInOneRequest =
+                replacedPrefix != null && !columns.rules().isEmpty();
         ImportSettings settings = new ImportSettings(
                 format,
                 tag,
@@ -143,7 +147,7 @@ public final class ImportCommand implements Callable<Integer> {
                 incrementId == null
                         ? columns
                         : columns.withRules(columns.rules().withIncrementId(incrementId)),
-                replaces,
+                replaces || replacesInOneRequest,
                 allowsEmpty,
                 allowsShrink,
                 parallelism);
@@ -166,7 +170,7 @@ public final class ImportCommand implements Callable<Integer> {
         Consumer<String> warnings =
                 warning -> System.err.println(lineStart + "orthant: warning: " + downloads.restoreUrls(warning));
         try (OrthantClient client = connection.connect();
-                PrefixReplace replace = prefix == null
+                PrefixReplace replace = prefix == null || replacesInOneRequest
                         ? null
                         : new PrefixReplace(client, settings, prefix, getProgressDirectory(), warnings)) {
             if (lacksMode) {
@@ -184,7 +188,9 @@ public final class ImportCommand implements Callable<Integer> {
                         intervalMillis,
                         intervalMillis,
                         TimeUnit.MILLISECONDS);
-                if (replace == null) {
+                if (prefix != null && replacesInOneRequest) {
+                    bulkImport.replacePrefixWithRows(paths, new ReplacedPrefix(prefix));
+                } else if (replace == null) {
                     bulkImport.importPaths(
                             paths, isInOrder, increments && incrementId == null ? getProgressDirectory() : null);
                 } else {

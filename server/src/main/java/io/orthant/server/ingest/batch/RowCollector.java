@@ -1,5 +1,6 @@
 package io.orthant.server.ingest.batch;
 
+import io.orthant.bitmap.expression.TagNames;
 import io.orthant.bitmap.ids.IdSet;
 import io.orthant.bitmap.ids.IdValues;
 import io.orthant.bitmap.ids.StringId;
@@ -18,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Groups the updates of rows into one batch. A row of a profile table sets all of its user's values and assignments, so of those only
- * each user's last row is kept. Increments are added up.
+ * each user's last row is kept. Other values are added up.
  */
 public final class RowCollector implements RowSink {
     /** An {@code UNASSIGN} precedes the additions of a list. The order is total, since a repeated import must give equal batches. */
@@ -97,7 +98,14 @@ public final class RowCollector implements RowSink {
                             .filter(index -> keepsAllRows || !supersededRows.get(pairs.rows[index]))
                             .toArray();
                     if (indexes.length > 0) {
-                        appendUpdate(updates, entry.getKey(), pairs, indexes);
+                        try {
+                            appendUpdate(updates, entry.getKey(), pairs, indexes);
+                        } catch (IllegalArgumentException e) {
+                            throw new IllegalArgumentException(
+                                    e.getMessage() + ", in the tag "
+                                            + TagNames.describe(entry.getKey().tag()),
+                                    e);
+                        }
                     }
                 });
         boolean hasAdds =
@@ -129,7 +137,7 @@ public final class RowCollector implements RowSink {
             long[] values = Arrays.stream(indexes)
                     .mapToLong(index -> pairs.values[index])
                     .toArray();
-            boolean addsRepeats = kind == Kind.INCREMENT;
+            boolean addsRepeats = !isOverwritten(target);
             updates.appendValues(
                     kind,
                     target.tag(),

@@ -48,11 +48,20 @@ final class CellValues {
         if (hasDecimalSeparator && hasOnlyZeros(buffer, integerEnd + 1, end)) {
             return integerEnd;
         }
-        if (end - start < "1/8/27 0:00".length()) {
+        if (end - start < "1/8/27 0:00".length() || !hasZeroMinutes(buffer, integerEnd, end)) {
             return end;
         }
         Matcher midnight = MIDNIGHT.matcher(CharBuffer.wrap(buffer, start, end - start));
         return midnight.matches() ? start + midnight.end(1) : end;
+    }
+
+    /** Spares most times the pattern. */
+    private static boolean hasZeroMinutes(char[] buffer, int start, int end) {
+        int index = start;
+        while (index < end && buffer[index] != ':') {
+            index++;
+        }
+        return index + 2 < end && buffer[index + 1] == '0' && buffer[index + 2] == '0';
     }
 
     /** Returns a number in scientific notation in plain digits, and null for any other value. */

@@ -69,17 +69,15 @@ public final class ImportTargets {
     /** Throws {@code invalid_request} unless the other parameters fit a replace of a prefix. */
     public static void checkPrefixReplace(
             ImportFormat format, @Nullable String tag, TableColumns columns, boolean replaces) {
-        if (!replaces || tag != null || columns.namesTags()) {
-            throw new OrthantException(
-                    ErrorCode.INVALID_REQUEST,
-                    "prefix needs mode=replace, and excludes tag and tag_columns, value_columns and tag_template");
+        if (!replaces || tag != null) {
+            throw new OrthantException(ErrorCode.INVALID_REQUEST, "prefix needs mode=replace, and excludes tag");
         }
         if (format != ImportFormat.CSV && format != ImportFormat.PARTS && format != ImportFormat.BUNDLE) {
             throw new OrthantException(
                     ErrorCode.INVALID_REQUEST,
                     "prefix needs an input that names its tags, which format=" + format.getWireName() + " does not");
         }
-        getValidTag(format, null, columns, false);
+        getValidTag(format, null, columns, columns.namesTags());
     }
 
     /** Throws {@code invalid_request} if {@code batch} names a tag outside {@code replacedTags}. */

@@ -37,6 +37,10 @@ final class MappedRows {
         Arrays.fill(cells, "");
     }
 
+    boolean isNumberColumn(int column) {
+        return mapping.isNumberColumn(inputIndexes[column]);
+    }
+
     void setCell(int column, String text) {
         cells[inputIndexes[column]] = text;
     }

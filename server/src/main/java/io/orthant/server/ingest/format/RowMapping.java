@@ -143,6 +143,10 @@ public final class RowMapping {
         return inputIndex < tagColumns.size();
     }
 
+    boolean isNumberColumn(int inputIndex) {
+        return inputIndex == sumInput || valueColumns.stream().anyMatch(column -> column.inputIndex() == inputIndex);
+    }
+
     /** Returns a collector in which a user's last row decides what rows overwrite. */
     RowCollector createCollector() {
         Set<Kind> overwrittenKinds = EnumSet.of(Kind.PUT, Kind.REMOVE, Kind.ASSIGN, Kind.UNASSIGN);

@@ -389,7 +389,10 @@ final class TableBlockParser extends AbstractBaseCsvCallbackHandler<Boolean> {
     }
 
     private void readColumnTag(int column, char[] buffer, int start, int end, boolean isQuoted) {
-        if (!isQuoted && isNullMarker(CharBuffer.wrap(buffer, start, end - start))) {
+        // A failed formula, such as #DIV/0!, is no missing number: skipping it would give a wrong sum.
+        boolean isFailedNumber =
+                mappedRows != null && isFormulaError(buffer, start, end) && mappedRows.isNumberColumn(column);
+        if (!isQuoted && !isFailedNumber && isNullMarker(CharBuffer.wrap(buffer, start, end - start))) {
             return;
         }
         String plainNumber = CellValues.expandExponent(buffer, start, end);
@@ -419,6 +422,11 @@ final class TableBlockParser extends AbstractBaseCsvCallbackHandler<Boolean> {
         int valueStart = isNegativeZero ? start + 1 : start;
         System.arraycopy(buffer, valueStart, columnTags[column], prefixLengths[column], valueEnd - valueStart);
         columnTagLengths[column] = prefixLengths[column] + valueEnd - valueStart;
+    }
+
+    /** {@code #N/A} is how a spreadsheet writes a missing value. */
+    private static boolean isFormulaError(char[] buffer, int start, int end) {
+        return buffer[start] == '#' && !"#N/A".contentEquals(CharBuffer.wrap(buffer, start, end - start));
     }
 
     static boolean isWholeDecimal(String value) {

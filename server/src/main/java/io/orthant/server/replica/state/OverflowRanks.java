@@ -2,7 +2,6 @@ package io.orthant.server.replica.state;
 
 import io.orthant.bitmap.IdInterval;
 import io.orthant.bitmap.ids.IdSet;
-import io.orthant.bitmap.ids.StringId;
 import io.orthant.bitmap.ids.UpdateBatch;
 import io.orthant.bitmap.ids.UpdateBatch.Kind;
 import io.orthant.bitmap.ids.ValueUpdates;
@@ -79,7 +78,7 @@ public final class OverflowRanks {
             }
             List<OverflowRanks> selectingReplies = new ArrayList<>();
             for (Pair pair : ValueUpdates.listPairs(update)) {
-                long position = pair.userId() instanceof StringId userId ? userId.getPosition() : (Long) pair.userId();
+                long position = pair.getPosition();
                 Map.Entry<Long, OverflowRanks> entry = repliesByFirstId.floorEntry(position);
                 OverflowRanks reply = entry == null ? null : entry.getValue();
                 if (reply != null
