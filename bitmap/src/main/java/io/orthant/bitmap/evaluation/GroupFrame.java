@@ -49,14 +49,6 @@ final class GroupFrame extends Binder.Frame {
     /** Whether the group has fewer operands than its threshold, and so is empty. */
     private boolean isUnreachable;
 
-    /** The tags of a union that has no other operand. */
-    private @Nullable TagBlocks soleBlocks;
-
-    private boolean isComplete;
-
-    /** The cost of scanning the operands that a register has replaced. */
-    private long foldedCost;
-
     private GroupFrame(Pass pass, @Nullable Term sharedTerm, Term.Group group, StoredSets.@Nullable Reader storedSets) {
         super(pass, sharedTerm);
         this.group = group;
@@ -131,21 +123,13 @@ final class GroupFrame extends Binder.Frame {
     @Override
     Node buildNode() {
         Node[] children = subterms.toArray(NO_NODES);
-        if (!group.isUnion() && !isUnreachable) {
-            return new CounterNode(pass, group.threshold(), operands, count, children);
-        }
-        Node union = new UnionNode(pass, operands, count, children);
-        return isComplete && storedSets != null && soleBlocks != null
-                ? storedSets.recordUnion(union, soleBlocks, foldedCost + union.scanCost)
-                : union;
+        return group.isUnion() || isUnreachable
+                ? new UnionNode(pass, operands, count, children)
+                : new CounterNode(pass, group.threshold(), operands, count, children);
     }
 
     @Override
     void replaceContent(Operand register) {
-        for (int index = 0; index < count; index++) {
-            foldedCost += GroupNode.estimateScanCost(
-                    operands[index], operands[index].countElements(0, operands[index].tileCount));
-        }
         subterms.clear();
         count = 0;
         addOperand(register);
@@ -156,7 +140,6 @@ final class GroupFrame extends Binder.Frame {
         int readCount = tags.readTagIds(workspace.tagIds);
         if (readCount < 0) {
             if (nextSource == group.matchers().size()) {
-                isComplete = true;
                 return false;
             }
             tags = nextSource < 0
@@ -184,7 +167,7 @@ final class GroupFrame extends Binder.Frame {
             tagIds[index] = keys.get(index).findId(dictionary);
         }
         // A count of named tags may repeat one, which a stored count cannot.
-        if (storedSets != null && group.isUnion() && TagBlocks.isStorableList(tagIds.length, pass.getTileCount())) {
+        if (storedSets != null && group.isUnion() && TagBlocks.isStorable(tagIds.length)) {
             return coverTags(storedSets, TagBlocks.ofList(tagIds));
         }
         return iterateIds(tagIds);
@@ -206,8 +189,6 @@ final class GroupFrame extends Binder.Frame {
                 return iterateIds(column.tags().listOtherTags(blocks.getTagIds()));
             }
         }
-        int sourceCount = group.matchers().size() + (group.tags().isEmpty() ? 0 : 1);
-        soleBlocks = group.isUnion() && sourceCount == 1 && group.subterms().isEmpty() ? blocks : null;
         int maxCount = group.threshold() == Term.Group.PARITY ? Integer.MAX_VALUE : group.threshold();
         return new TagCover(this, reader, blocks, 0, maxCount, column == null ? family : null, true);
     }

@@ -101,15 +101,6 @@ public final class StoredSets implements AutoCloseable {
     /** Bounds the time that choosing among them takes. */
     private static final int MAX_FAMILY_TAGS = 4_096;
 
-    /** The recorded sets take at most this fraction of the memory. */
-    private static final int RECORDED_DIVISOR = 2;
-
-    /** Room for fewer would evict each before its use. */
-    private static final int MIN_RECORDED_SET_COUNT = 8;
-
-    /** A recorded set that has had this many uses competes with the other sets when it expires. */
-    private static final int MIN_USES_TO_STAY = 8;
-
     private static final int MIN_SCORE_SLOTS = 1 << 8;
     private static final int MAX_SCORE_SLOTS = 1 << 17;
     private static final int BYTES_PER_SCORE_SLOT = 8 << 10;
@@ -132,13 +123,6 @@ public final class StoredSets implements AutoCloseable {
     /** All sets that may not be discarded yet, in an order that depends only on the calls. Guarded by this. */
     private final List<StoredItem> sets = new ArrayList<>();
 
-    /** Are among {@link #setsByKey}, but not among {@link #sets}. Guarded by this. */
-    private final RecordedSets recordedSets = new RecordedSets();
-
-    /** The most that those have lately taken. Other sets do not fill it, since they would soon be evicted again. */
-    private long recordedPeakBytes;
-
-    private long recordedPeakPeriod;
     private int nextExaminedIndex;
     private long buildCount;
 
@@ -178,14 +162,12 @@ public final class StoredSets implements AutoCloseable {
 
     /** Discards the worst sets until the others fit the limit. */
     public synchronized void trimSets() {
-        trimRecordedSets(maxBytes.getAsLong() / RECORDED_DIVISOR);
         makeRoom(0, Double.POSITIVE_INFINITY);
     }
 
     /** Frees the memory now, instead of once this is unreachable. Every evaluation that uses the sets must have ended. */
     @Override
     public synchronized void close() {
-        trimRecordedSets(0);
         sets.forEach(StoredItem::discard);
         sets.clear();
         setsByKey.clear();
@@ -231,12 +213,8 @@ public final class StoredSets implements AutoCloseable {
             scoreSlots = new long[3 * slotCount];
         }
         long period = getPeriod();
-        recordedPeakBytes =
-                Math.max(decayScore(recordedPeakBytes, recordedPeakPeriod, period), recordedSets.getByteCount());
-        recordedPeakPeriod = period;
-        long reservedBytes = density == Double.POSITIVE_INFINITY ? 0 : recordedPeakBytes - recordedSets.getByteCount();
         // Readers may still hold the memory of the evicted sets.
-        for (long excessBytes = heap.getUsedBytes() + reservedBytes + byteCount - limit; excessBytes > 0; ) {
+        for (long excessBytes = heap.getUsedBytes() + byteCount - limit; excessBytes > 0; ) {
             if (sets.isEmpty() || (byteCount > 0 && byteCount > limit / 2)) {
                 return false;
             }
@@ -252,36 +230,6 @@ public final class StoredSets implements AutoCloseable {
             removeSet(index);
         }
         return true;
-    }
-
-    private synchronized boolean makeRoomForRecordedSet(long byteCount) {
-        long maxRecordedBytes = maxBytes.getAsLong() / RECORDED_DIVISOR;
-        if (byteCount > maxRecordedBytes / MIN_RECORDED_SET_COUNT) {
-            return false;
-        }
-        trimRecordedSets(maxRecordedBytes - byteCount);
-        return makeRoom(byteCount, Double.POSITIVE_INFINITY);
-    }
-
-    private synchronized void trimRecordedSets(long maxRecordedBytes) {
-        for (StoredSet set; (set = recordedSets.removeExcessSet(maxRecordedBytes, totalCost.get())) != null; ) {
-            if (!set.isDiscarded() && set.score >= MIN_USES_TO_STAY * set.savedCost) {
-                sets.add(set);
-            } else {
-                setsByKey.remove(set.key, set);
-                set.discard();
-            }
-        }
-    }
-
-    private synchronized void addRecordedSet(StoredSet set) {
-        if (setsByKey
-                .compute(set.key, (_, existing) -> existing == null || existing.isDiscarded() ? set : existing)
-                .equals(set)) {
-            recordedSets.addSet(set, totalCost.get());
-        } else {
-            set.discard();
-        }
     }
 
     private int findVictim(long period) {
@@ -498,7 +446,9 @@ public final class StoredSets implements AutoCloseable {
          */
         Operation finishScans(Binder binder, long cost) {
             totalCost.addAndGet(cost);
-            trimSets();
+            if (heap.getUsedBytes() > Math.max(0, maxBytes.getAsLong())) {
+                trimSets();
+            }
             Workspace workspace = binder.pass.workspace;
             Workspace.Mark mark = workspace.createMark();
             Operation[] building = {Operation.FINISHED};
@@ -539,30 +489,6 @@ public final class StoredSets implements AutoCloseable {
                 addScore(key, -addScore(key, 0, period), period);
             }
             return column;
-        }
-
-        /** Returns {@code union}, or a node that also stores it. It must be that of all of {@code blocks}. */
-        Node recordUnion(Node union, TagBlocks blocks, long scanCost) {
-            int tileCount = version.getTileCount();
-            return measuresBenefits && recordedSets.isWorthRecording(blocks.getHash(0), scanCost, tileCount)
-                    ? new RecordingNode(
-                            union.pass, union, this, new Block(blocks, 0, 1, scanCost - tileCount * Costs.BITSET_TILE))
-                    : union;
-        }
-
-        /** Like {@link #tryCreateSet}, for {@link #publishRecordedSet}. */
-        @Nullable
-        StoredSet tryCreateRecordedSet(Block block) {
-            if (!makeRoomForRecordedSet(StoredBitsets.computeBytes(1, version.getTileCount()))) {
-                return null;
-            }
-            StoredSet set = new StoredSet(heap, computeKey(block), block, version, dictionaryEpoch);
-            set.scorePeriod = period;
-            return set;
-        }
-
-        void publishRecordedSet(StoredSet set) {
-            addRecordedSet(set);
         }
 
         void publishBitsets(StoredBitsets set) {

@@ -16,11 +16,8 @@ import java.util.Comparator;
  * that contains it. Poor priorities cost only reuse, since a stored set is identified by its tags.
  */
 final class TagBlocks {
-    /** Sorting and splitting more would take too long. */
+    /** A larger group is folded, and seldom repeats. */
     private static final int MAX_TAGS = 400;
-
-    private static final int MAX_LISTED_TAGS = 4_096;
-    private static final int MAX_LISTED_TAGS_PER_TILE = 128;
 
     private static final int MAX_NUMBER_DIGITS = 18;
 
@@ -44,12 +41,6 @@ final class TagBlocks {
 
     static boolean isStorable(int tagCount) {
         return tagCount > 1 && tagCount <= MAX_TAGS;
-    }
-
-    /** A stored set keeps the IDs of its tags, which must stay small beside its bitsets. */
-    static boolean isStorableList(int tagCount, int tileCount) {
-        return tagCount > 1
-                && tagCount <= Math.clamp((long) MAX_LISTED_TAGS_PER_TILE * tileCount, MAX_TAGS, MAX_LISTED_TAGS);
     }
 
     /** Returns a list whose only block is the whole. */
