@@ -75,6 +75,11 @@ final class Binder implements Operation {
     private Operation folding = FINISHED;
     private @Nullable Node result;
 
+    /** The plan whose root is under construction, and the cost before it. */
+    private @Nullable Plan plan;
+
+    private long planStartCost;
+
     /** @param scansNodes whether the nodes will be scanned, so that they may make sets worth storing */
     Binder(Pass pass, @Nullable StoredSets storedSets, boolean scansNodes) {
         this.pass = pass;
@@ -86,6 +91,8 @@ final class Binder implements Operation {
 
     /** Starts on an {@link IntersectionNode} that also removes deleted users and the rows outside the interval. */
     void startPlan(Plan plan) {
+        this.plan = pass.coversRange() ? plan : null;
+        planStartCost = workspace.cost;
         workspace.prefetchTags(pass.version, plan.findLeadingTags(pass.version.getTagDictionary(), workspace.tagIds));
         startFrame(IntersectionFrame.ofRoot(pass, plan.root));
     }
@@ -162,6 +169,11 @@ final class Binder implements Operation {
         }
         if (frames.isEmpty()) {
             result = node;
+            if (plan != null) {
+                long cost = workspace.cost - planStartCost + node.scanCost;
+                plan.scanCostPerTile = Math.clamp(cost / pass.getTileCount(), 1, Integer.MAX_VALUE);
+                plan = null;
+            }
         } else {
             addChild(frames.getLast(), node);
         }

@@ -28,13 +28,16 @@ final class ChangeCounter {
     private static final int MAX_EDITS = 16_384;
     private static final long MAX_COST = 2 * Costs.SLICE;
 
+    /** Even the scan of a tiny range takes about this long, with its share of a pass. */
+    private static final long MIN_COST = 20_000;
+
     /** Each refusal by the estimate lowers it by this factor, so that an outdated one ends. */
     private static final float ESTIMATE_DECAY = 0.9f;
 
     /** The cost of fewer edits is mostly that of opening tags. */
     private static final int MIN_ESTIMATED_EDITS = 4_096;
 
-    // Per tile, about the cost of a scan that shares its pass and reads stored sets.
+    // Per tile, the guess for a plan that this node has not scanned.
     private static final long SCAN_COST = 4_000;
     private static final long SCAN_COST_PER_TAG = 150;
 
@@ -53,6 +56,9 @@ final class ChangeCounter {
     private final int[] indexes;
     private final byte[] states;
     private int rowCount;
+
+    /** The part of the workspace's cost that does not grow with the edits. */
+    private long openCost;
 
     private ChangeCounter(Binder binder, Term.Intersection root, ResolvedPlan plan, PlanEdits edits, long maxCost) {
         this.binder = binder;
@@ -82,8 +88,9 @@ final class ChangeCounter {
         try {
             Binder binder = new Binder(new Pass(workspace, version, 0, version.getTileCount(), 1), storedSets, false);
             ResolvedPlan resolved = plan.resolveTags(version.getTagDictionary(), binder.storedSets);
-            long scanCost = version.getTileCount() * (SCAN_COST + resolved.tagCount * SCAN_COST_PER_TAG)
-                    + resolved.tagCount * TagProber.OPEN_COST;
+            long tileCost = plan.scanCostPerTile;
+            long scanCost = version.getTileCount()
+                    * (tileCost > 0 ? tileCost : SCAN_COST + resolved.tagCount * SCAN_COST_PER_TAG);
             long rangeEditCount = version.getEditPosition().editCount() - since.editCount();
             if (resolved.factors.isEmpty()
                     || since.rowEpoch() != version.getEditPosition().rowEpoch()) {
@@ -110,21 +117,27 @@ final class ChangeCounter {
         // Without hidden rows, every tag is a subset of the known users, which are the last factor.
         List<Part> factors =
                 plan.factors.subList(0, plan.factors.size() - (binder.pass.version.hasHiddenRows() ? 0 : 1));
-        int maxEditCount = (int) Math.min(MAX_EDITS, scanCost / PlanEdits.EDIT_COST);
+        int maxEditCount = (int) Math.min(MAX_EDITS, Math.max(MIN_COST, scanCost) / PlanEdits.EDIT_COST);
         PlanEdits edits = new PlanEdits(binder.pass, binder.storedSets, plan, since, maxEditCount, scanCost);
         boolean isRead = edits.readEdits(factors);
         // The work on logs so far serves all counts.
         long startCost = workspace.cost;
-        OptionalLong change = !isRead
-                ? OptionalLong.empty()
-                : edits.getEditCount() == 0
-                        ? OptionalLong.of(0)
-                        : new ChangeCounter(binder, root, plan, edits, startCost + Math.min(MAX_COST, scanCost))
-                                .applyFactors(factors);
+        long maxCost =
+                startCost + Math.min(MAX_COST, Math.max(MIN_COST, scanCost) + plan.tagCount * TagProber.OPEN_COST);
+        ChangeCounter counter =
+                isRead && edits.getEditCount() > 0 ? new ChangeCounter(binder, root, plan, edits, maxCost) : null;
+        OptionalLong change =
+                counter != null ? counter.applyFactors(factors) : isRead ? OptionalLong.of(0) : OptionalLong.empty();
+        if (change.isPresent()) {
+            edits.recordLogUses();
+        }
         if (rangeEditCount >= MIN_ESTIMATED_EDITS) {
             long cost = change.isEmpty()
                     ? 2 * scanCost
-                    : workspace.cost - startCost + edits.getEditCount() * PlanEdits.EDIT_COST / 2;
+                    : workspace.cost
+                            - startCost
+                            - (counter == null ? 0 : counter.openCost)
+                            + edits.getEditCount() * PlanEdits.EDIT_COST / 2;
             plan.costPerEdit = (plan.costPerEdit + (float) cost / rangeEditCount) / 2;
         }
         return change;
@@ -314,6 +327,7 @@ final class ChangeCounter {
                 return true;
             }
         }
+        openCost += tagIds.length * TagProber.OPEN_COST;
         return TagProber.addCounts(workspace, version, tagIds, probedRows, counts, maxCost);
     }
 

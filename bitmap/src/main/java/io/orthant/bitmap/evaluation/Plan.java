@@ -28,6 +28,10 @@ public final class Plan implements Selector {
     private static final int MAX_KEPT_MATCHES = 256;
 
     final Term.Intersection root;
+
+    /** The estimate of the last scan of a whole range, or 0. Threads race on it. */
+    int scanCostPerTile;
+
     private final boolean readsKnownUsers;
     private final int partCount;
     private volatile @Nullable ResolvedPlan resolved;

@@ -4,8 +4,10 @@ import io.orthant.bitmap.evaluation.ResolvedPlan.Part;
 import io.orthant.bitmap.storage.EditCursor;
 import io.orthant.bitmap.storage.EditKind;
 import io.orthant.bitmap.storage.EditPosition;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,6 +15,8 @@ import org.jspecify.annotations.Nullable;
  * ChangeLog}, the group's own changes replace the edits of its tags.
  */
 final class PlanEdits {
+    private record LogUse(ChangeLog log, long savedCost) {}
+
     /** Reading an edit, and probing its row in the first factors. */
     static final long EDIT_COST = 70;
 
@@ -34,6 +38,7 @@ final class PlanEdits {
     private final int[][] edits;
     private final boolean[] isLogged;
 
+    private final List<LogUse> logUses = new ArrayList<>(0);
     private int editCount;
 
     /** @param scanCost what it costs if the edits are more than {@code maxEditCount} */
@@ -67,6 +72,13 @@ final class PlanEdits {
             }
         }
         return true;
+    }
+
+    /** The logs have saved nothing if the count needs a scan after all. */
+    void recordLogUses() {
+        for (LogUse use : logUses) {
+            Objects.requireNonNull(storedSets).recordUse(use.log, use.savedCost);
+        }
     }
 
     int getEditCount() {
@@ -109,14 +121,14 @@ final class PlanEdits {
         TagBlocks family = part.family();
         int[] changes = storedSets == null || family == null
                 ? null
-                : readChanges(storedSets, part, storedSets.findLog(pass.workspace, family));
+                : readChanges(part, storedSets.findLog(pass.workspace, family));
         if (changes == null) {
             EditCursor cursor = pass.version.readEditsSince(since, part.tagIds(), maxCount);
             int count = cursor == null ? maxCount : cursor.getEditCount();
             if (storedSets != null && family != null && count >= MIN_LOGGED_EDITS) {
                 ChangeLog log =
                         storedSets.requestLog(pass.workspace, family, since, count, estimateSavedCost(part, count));
-                changes = readChanges(storedSets, part, log);
+                changes = readChanges(part, log);
             }
             if (changes == null) {
                 return cursor == null ? null : count == 0 ? NO_EDITS : convertEdits(part, cursor);
@@ -126,7 +138,7 @@ final class PlanEdits {
         return changes.length <= maxCount ? changes : null;
     }
 
-    private int @Nullable [] readChanges(StoredSets.Reader reader, Part part, @Nullable ChangeLog log) {
+    private int @Nullable [] readChanges(Part part, @Nullable ChangeLog log) {
         if (log == null) {
             return null;
         }
@@ -139,7 +151,7 @@ final class PlanEdits {
         if (changes == null) {
             return null;
         }
-        reader.recordUse(log, estimateSavedCost(part, changes.editCount()));
+        logUses.add(new LogUse(log, estimateSavedCost(part, changes.editCount())));
         return changes.rows();
     }
 

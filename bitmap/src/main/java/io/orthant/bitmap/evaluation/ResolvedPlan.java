@@ -52,11 +52,14 @@ final class ResolvedPlan {
     /** Also counts one per part. */
     final int tagCount;
 
-    /** The last cost of computing a change, per edit of any tag in the range. Threads race on it. */
+    /** The recent cost of computing a change without that of opening tags, per edit of any tag in the range. Threads race on it. */
     float costPerEdit;
 
     private final int epoch;
     private final int nameCount;
+
+    /** The dictionary counts a new name before it finds it, so {@link #nameCount} may include one of these. */
+    private final List<TagKey> missingKeys;
 
     /** By factor. Threads race on it, which only distorts the order of the factors. */
     private final float[] selectivities;
@@ -76,6 +79,7 @@ final class ResolvedPlan {
                 && resolver.addParts(root.excluded(), parts)
                 && resolver.addParts(List.of(Term.KNOWN_USERS), parts);
         factors = isSupported ? List.copyOf(parts) : List.of();
+        missingKeys = List.copyOf(resolver.missingKeys);
         partCount = resolver.partCount;
         tagCount = resolver.tagCount;
         if (earlier != null && earlier.selectivities.length == factors.size()) {
@@ -91,6 +95,11 @@ final class ResolvedPlan {
 
     /** The caller must have retained the version that it reads. */
     boolean isCurrent(TagDictionary dictionary) {
+        for (TagKey key : missingKeys) {
+            if (key.findId(dictionary) != TagDictionary.NO_TAG) {
+                return false;
+            }
+        }
         return dictionary.getNameCount() == nameCount && dictionary.getEpoch() == epoch;
     }
 
@@ -106,6 +115,7 @@ final class ResolvedPlan {
     private static final class Resolver {
         private final TagDictionary dictionary;
         private final StoredSets.@Nullable Reader storedSets;
+        final List<TagKey> missingKeys = new ArrayList<>(0);
         int partCount;
         int tagCount;
 
@@ -148,8 +158,7 @@ final class ResolvedPlan {
                         tagIds = appendTags(
                                 tagIds,
                                 switch (tagTerm) {
-                                    case Expression.Tag tag ->
-                                        TagSelection.ofIds(TagKey.of(tag.name()).findId(dictionary));
+                                    case Expression.Tag tag -> TagSelection.ofIds(findId(TagKey.of(tag.name())));
                                     case Expression.TagMatcher matcher -> dictionary.selectTags(matcher);
                                 });
                         if (tagIds == null) {
@@ -176,6 +185,14 @@ final class ResolvedPlan {
                             window,
                             mask.length == 0 ? null : family,
                             mask);
+        }
+
+        private int findId(TagKey key) {
+            int tagId = key.findId(dictionary);
+            if (tagId == TagDictionary.NO_TAG) {
+                missingKeys.add(key);
+            }
+            return tagId;
         }
 
         private @Nullable TagBlocks findFamily(Term.Group group) {
@@ -222,7 +239,7 @@ final class ResolvedPlan {
         /** The stream lists the edits of a repeated tag once, so this returns null for a group in which one counts twice. */
         private int @Nullable [] resolveGroup(Term.Group group) {
             int[] tagIds = new int[group.tags().size()];
-            Arrays.setAll(tagIds, index -> group.tags().get(index).findId(dictionary));
+            Arrays.setAll(tagIds, index -> findId(group.tags().get(index)));
             for (Expression.TagMatcher matcher : group.matchers()) {
                 tagIds = appendTags(tagIds, dictionary.selectTags(matcher));
                 if (tagIds == null) {

@@ -16,20 +16,28 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
-/** Counts windows of days between updates, while the replicas that have stored them fail, split and move. */
+/** Counts windows of days and bands of ages between updates, while the replicas that have stored them fail, split and move. */
 class StoredSetsScenarioTest {
     private static final int DAY_COUNT = 24;
     private static final int USER_COUNT = 40;
+
+    /** Enough users have an age for a column. */
+    private static final int AGE_COUNT = 20;
+
+    private static final int AGED_USER_COUNT = 6_000;
 
     private final Scenario scenario = new Scenario();
     private final ScenarioOperator operator = new ScenarioOperator(scenario.cluster);
     private final SplittableRandom random = new SplittableRandom(1);
     private final Map<Long, BitSet> daysByUser = new HashMap<>();
+    private final Map<Long, BitSet> agesByUser = new HashMap<>();
 
     @Test
     void windowsStayExactOnEveryReplicaThatTakesOver() {
+        loadAges();
         updateAndCount();
         assertThat(readStoredBytes("n1")).isPositive();
 
@@ -54,26 +62,54 @@ class StoredSetsScenarioTest {
     private void updateAndCount() {
         for (int round = 0; round < 30; round++) {
             UpdateBatch.Builder batch = new UpdateBatch.Builder();
-            for (int index = 0; index < 30; index++) {
+            for (int index = 0; index < 80; index++) {
                 appendUpdate(batch);
             }
-            scenario.simulation.awaitResult(
-                    operator.getCore("n5").getWrites().update(batch.build(), ScenarioOperator.WRITE_OPTIONS));
+            applyBatch(batch);
             // The first two repeat, and the others are mostly new.
             checkWindow(0, DAY_COUNT - 1, 1);
             checkWindow(0, DAY_COUNT - 1, 4);
             checkWindow(random.nextInt(8), random.nextInt(16, DAY_COUNT), 1);
             checkWindow(random.nextInt(8), random.nextInt(16, DAY_COUNT), random.nextInt(2, 6));
+            checkBand(4, 14, 6);
+            checkBand(random.nextInt(6), random.nextInt(12, AGE_COUNT), 0);
+            checkBand(random.nextInt(6), random.nextInt(12, AGE_COUNT), 0);
         }
+    }
+
+    private void loadAges() {
+        UpdateBatch.Builder batch = new UpdateBatch.Builder();
+        for (int age = 0; age < AGE_COUNT; age++) {
+            long[] userIds = LongStream.iterate(age, id -> id < AGED_USER_COUNT, id -> id + AGE_COUNT)
+                    .flatMap(id -> LongStream.of(id, id + RIGHT_HALF.firstId()))
+                    .toArray();
+            batch.append(Kind.ADD, "age:" + age, IdSet.of(userIds));
+            for (long userId : userIds) {
+                agesByUser.computeIfAbsent(userId, _ -> new BitSet()).set(age);
+            }
+        }
+        applyBatch(batch);
+    }
+
+    private void applyBatch(UpdateBatch.Builder batch) {
+        scenario.simulation.awaitResult(
+                operator.getCore("n5").getWrites().update(batch.build(), ScenarioOperator.WRITE_OPTIONS));
     }
 
     private void appendUpdate(UpdateBatch.Builder batch) {
         long userId = random.nextInt(USER_COUNT) + (random.nextBoolean() ? RIGHT_HALF.firstId() : 0);
         BitSet days = daysByUser.computeIfAbsent(userId, _ -> new BitSet());
+        BitSet ages = agesByUser.computeIfAbsent(userId, _ -> new BitSet());
         int day = random.nextInt(DAY_COUNT);
         if (random.nextInt(20) == 0) {
             days.clear();
+            ages.clear();
             batch.append(Kind.DELETE_USERS, UpdateBatch.NO_TAG, IdSet.of(userId));
+        } else if (random.nextInt(8) == 0) {
+            // A user may have no age or several.
+            int age = random.nextBoolean() || ages.isEmpty() ? random.nextInt(AGE_COUNT) : ages.nextSetBit(0);
+            ages.flip(age);
+            batch.append(ages.get(age) ? Kind.ADD : Kind.REMOVE, "age:" + age, IdSet.of(userId));
         } else {
             days.flip(day);
             batch.append(days.get(day) ? Kind.ADD : Kind.REMOVE, "day:" + day, IdSet.of(userId));
@@ -85,6 +121,21 @@ class StoredSetsScenarioTest {
         long expected = daysByUser.values().stream()
                 .filter(days -> days.get(firstDay, lastDay + 1).cardinality() >= threshold)
                 .count();
+        checkCount(expression, expected);
+    }
+
+    /** @param minDayCount 0 for no condition on the days */
+    private void checkBand(int firstAge, int lastAge, int minDayCount) {
+        String window = minDayCount == 0 ? "" : " AND AT_LEAST(" + minDayCount + ", day:*)";
+        long expected = agesByUser.entrySet().stream()
+                .filter(entry -> !entry.getValue().get(firstAge, lastAge + 1).isEmpty())
+                .filter(entry ->
+                        daysByUser.getOrDefault(entry.getKey(), new BitSet()).cardinality() >= minDayCount)
+                .count();
+        checkCount("ANY(age:" + firstAge + " TO age:" + lastAge + ")" + window, expected);
+    }
+
+    private void checkCount(String expression, long expected) {
         ReadOptions options = new ReadOptions(IdInterval.ALL, true, ScenarioOperator.TIMEOUT.toMillis());
 
         assertThat(scenario.simulation
