@@ -162,7 +162,7 @@ final class Blocks {
 
     /** Returns the address of a list's first 16-bit value. */
     static long getValuesAddress(long handle) {
-        return toAddress(handle) + ((getEncoding(handle) == LIST ? 1L : 3L) * getTileCount(handle) + 1) * Integer.BYTES;
+        return getEndsAddress(handle) + (long) getTileCount(handle) * Integer.BYTES;
     }
 
     /** Returns an index among the values {@code [start, end)} of a tile that is about two standard deviations before that of {@code row}. */

@@ -132,7 +132,6 @@ final class EditPrefetcher {
             case Blocks.GAPPED_LIST -> {
                 requestLine(start);
                 requestLine(start + arrayBytes);
-                requestLine(start + 2 * arrayBytes);
             }
             default -> requestLine(block);
         }

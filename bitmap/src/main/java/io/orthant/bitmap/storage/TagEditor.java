@@ -122,7 +122,7 @@ final class TagEditor {
             return ValueTags.moveBlock(heap, handle);
         }
         return Blocks.getEncoding(handle) == GAPPED_LIST
-                ? GappedLists.rewriteList(heap, handle, -1)
+                ? GappedLists.rewriteList(heap, handle)
                 : copyBlock(handle, Blocks.getTileCount(handle), Blocks.getCount(handle));
     }
 
