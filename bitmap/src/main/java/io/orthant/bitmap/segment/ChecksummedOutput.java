@@ -3,13 +3,18 @@ package io.orthant.bitmap.segment;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.nio.channels.WritableByteChannel;
 import java.util.Arrays;
 
 /** Writes a file that {@link VerifiedFile} reads. */
 @SuppressWarnings("ByteBufferBackingArray") // Every buffer wraps a whole array.
 final class ChecksummedOutput extends OutputStream {
+    private static final VarHandle LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+
     private final WritableByteChannel channel;
     private final ByteArrayOutputStream pageChecksums = new ByteArrayOutputStream();
     private byte[] buffer = new byte[VerifiedFile.PAGE_BYTES];
@@ -21,7 +26,19 @@ final class ChecksummedOutput extends OutputStream {
     }
 
     static int getVarintBytes(long value) {
-        return Math.ceilDiv(Long.SIZE - Long.numberOfLeadingZeros(value | 1), 7);
+        return (Long.SIZE + 6 - Long.numberOfLeadingZeros(value | 1)) / 7;
+    }
+
+    /** Writes a value below 2^35 without a branch on its length, and returns the offset after it. It overwrites eight bytes. */
+    static int putVarint(byte[] target, int offset, long value) {
+        int byteCount = getVarintBytes(value);
+        long continuationBits = 0x80808080L & ((1L << (Byte.SIZE * (byteCount - 1))) - 1);
+        long groups = 0;
+        for (int index = 0; index < 5; index++) {
+            groups |= (value & (0x7FL << (7 * index))) << index;
+        }
+        LONGS.set(target, offset, groups | continuationBits);
+        return offset + byteCount;
     }
 
     long getOffset() {

@@ -19,12 +19,15 @@ final class SegmentWriter {
     /** A look-up scans this many bytes of records, and the index takes about 40 bytes of heap for them. */
     private static final int INDEX_INTERVAL_BYTES = 8 << 10;
 
+    private static final int MAX_EDIT_BYTES = 5;
+
     private record IndexEntry(TagKey key, long offset) {}
 
     private final ChecksummedOutput output;
     private final List<IndexEntry> index = new ArrayList<>();
     private final boolean hasRuns;
     private byte[] previousName = {};
+    private byte[] encodedEdits = {};
     private long savedByteCount;
 
     SegmentWriter(WritableByteChannel channel, boolean hasRuns) throws IOException {
@@ -49,7 +52,8 @@ final class SegmentWriter {
         int prefixLength = Math.max(0, Arrays.mismatch(previousName, name));
         previousName = name;
         output.writeVarint(prefixLength);
-        output.writeByteString(Arrays.copyOfRange(name, prefixLength, name.length));
+        output.writeVarint(name.length - prefixLength);
+        output.write(name, prefixLength, name.length - prefixLength);
         ValueSequence values = tagRecord.content().values();
         output.write(tagRecord.kind().ordinal()
                 | (values == null ? 0 : TagRecord.VALUES_FLAG)
@@ -104,12 +108,30 @@ final class SegmentWriter {
 
     /** Writes only the last edit of each row, so that merged delta files do not accumulate repeated edits. */
     private void writeEdits(EditSequence edits) throws IOException {
-        EditSequence.LastEdits lastEdits = edits.resolveEdits();
+        int[] lastEdits = edits.findLastEdits();
+        if (lastEdits == null) {
+            writeManyEdits(edits);
+            return;
+        }
+        if (encodedEdits.length < lastEdits.length * MAX_EDIT_BYTES + Long.BYTES) {
+            encodedEdits = new byte[lastEdits.length * MAX_EDIT_BYTES + Long.BYTES];
+        }
+        int length = 0;
+        int previousEdit = 0;
+        for (int edit : lastEdits) {
+            length = ChecksummedOutput.putVarint(encodedEdits, length, encodeEdit(previousEdit, edit));
+            previousEdit = edit;
+        }
+        output.writeVarint(length);
+        output.write(encodedEdits, 0, length);
+    }
+
+    private void writeManyEdits(EditSequence edits) throws IOException {
         long[] byteCount = {0};
         try {
-            forEachCode(lastEdits, code -> byteCount[0] += ChecksummedOutput.getVarintBytes(code));
+            forEachCode(edits, code -> byteCount[0] += ChecksummedOutput.getVarintBytes(code));
             output.writeVarint(byteCount[0]);
-            forEachCode(lastEdits, code -> {
+            forEachCode(edits, code -> {
                 try {
                     output.writeVarint(code);
                 } catch (IOException e) {
@@ -121,9 +143,9 @@ final class SegmentWriter {
         }
     }
 
-    private static void forEachCode(EditSequence.LastEdits edits, LongConsumer action) {
+    private static void forEachCode(EditSequence edits, LongConsumer action) {
         int[] previousEdit = {0};
-        edits.forEachEdit(edit -> {
+        edits.forEachLastEdit(edit -> {
             action.accept(encodeEdit(previousEdit[0], edit));
             previousEdit[0] = edit;
         });

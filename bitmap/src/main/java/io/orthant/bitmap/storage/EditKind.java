@@ -19,5 +19,15 @@ public enum EditKind {
     /** Any member or value may have changed. It has no row. */
     REPLACED,
     /** The tag is absent now. It has no row. */
-    DROPPED
+    DROPPED;
+
+    boolean hasRow() {
+        return compareTo(VALUE) <= 0;
+    }
+
+    /** Returns -1 for a remove and otherwise 0, without a branch: scattered edits would mispredict it. */
+    @SuppressWarnings("EnumOrdinal")
+    int getRemovalMask() {
+        return -((((1 << REMOVE.ordinal()) | (1 << UNCHECKED_REMOVE.ordinal())) >>> ordinal()) & 1);
+    }
 }

@@ -3,12 +3,14 @@ package io.orthant.bitmap.storage;
 import io.orthant.bitmap.ids.IdSet;
 import io.orthant.bitmap.ids.IdSets;
 import io.orthant.bitmap.rows.RowSet;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The edits of one tag, oldest first; {@code row} adds a row and {@code ~row} removes it. A long sequence is read in slices and
@@ -24,22 +26,28 @@ public final class EditSequence {
 
     private static final int PART_ROWS = RowSet.PART_TILES * IdSet.CHUNK_SIZE;
 
-    /** Consecutive edits, and the parts that they touch. */
+    /** Consecutive edits, and the bounds of their rows. */
     public static final class Slice {
-        private final BitSet parts = new BitSet();
         private final Supplier<int[]> reader;
         private final int editCount;
+        private final int firstPart;
+        private final int lastPart;
         private final int maxAddedRow;
 
         /** @param reader returns the content of {@code edits}, which the slice does not keep */
         public Slice(int[] edits, Supplier<int[]> reader) {
             this.reader = reader;
             editCount = edits.length;
+            int minRow = Integer.MAX_VALUE;
+            int maxRow = 0;
             int maxEdit = -1;
             for (int edit : edits) {
-                parts.set(toRow(edit) / PART_ROWS);
+                minRow = Math.min(minRow, toRow(edit));
+                maxRow = Math.max(maxRow, toRow(edit));
                 maxEdit = Math.max(maxEdit, edit);
             }
+            firstPart = Math.min(minRow, maxRow) / PART_ROWS;
+            lastPart = maxRow / PART_ROWS;
             maxAddedRow = maxEdit;
         }
     }
@@ -52,6 +60,9 @@ public final class EditSequence {
 
     /** The caller must not change {@code edits} afterwards. */
     public static EditSequence of(int[] edits) {
+        if (edits.length <= MAX_SLICE_EDIT_COUNT) {
+            return edits.length == 0 ? EMPTY : new EditSequence(List.of(new Slice(edits, () -> edits)));
+        }
         Slice[] slices = new Slice[Math.ceilDiv(edits.length, MAX_SLICE_EDIT_COUNT)];
         Arrays.setAll(slices, index -> {
             int fromIndex = index * MAX_SLICE_EDIT_COUNT;
@@ -64,31 +75,25 @@ public final class EditSequence {
 
     /** Returns these edits followed by {@code later}. */
     public EditSequence concat(EditSequence later) {
-        return slices.isEmpty()
-                ? later
-                : new EditSequence(
-                        Stream.concat(slices.stream(), later.slices.stream()).toList());
-    }
-
-    /** Returns the last edit of each row. Each pass over the result reads a long sequence again. */
-    public LastEdits resolveEdits() {
-        if (countEdits() <= MAX_SORTED_EDIT_COUNT) {
-            int[] sortedEdits = sortLastEdits();
-            return action -> {
-                for (int edit : sortedEdits) {
-                    action.accept(edit);
-                }
-            };
+        if (slices.isEmpty()) {
+            return later;
         }
-        BitSet parts = new BitSet();
-        slices.forEach(slice -> parts.or(slice.parts));
-        return action -> parts.stream().forEach(part -> forEachLastEdit(part, action));
+        List<Slice> joined = new ArrayList<>(slices.size() + later.slices.size());
+        joined.addAll(slices);
+        joined.addAll(later.slices);
+        return new EditSequence(joined);
     }
 
-    /** The last edit of each row of a sequence. */
-    public interface LastEdits {
-        /** Passes the edits to {@code action}, sorted by row. */
-        void forEachEdit(IntConsumer action);
+    /** Returns the last edit of each row, sorted by row, or null if there are too many for the heap. The caller must not change it. */
+    public int @Nullable [] findLastEdits() {
+        return countEdits() <= MAX_SORTED_EDIT_COUNT ? sortLastEdits() : null;
+    }
+
+    /** Passes the same edits to {@code action} for a sequence of any length, which it reads again for each part. */
+    public void forEachLastEdit(IntConsumer action) {
+        BitSet parts = new BitSet();
+        slices.forEach(slice -> parts.set(slice.firstPart, slice.lastPart + 1));
+        parts.stream().forEach(part -> forEachLastEdit(part, action));
     }
 
     /** Returns {@code rows} after these edits. */
@@ -96,8 +101,13 @@ public final class EditSequence {
         if (slices.isEmpty()) {
             return rows;
         }
-        if (countEdits() <= MAX_SORTED_EDIT_COUNT) {
-            Changes changes = Changes.collect(resolveEdits());
+        int[] lastEdits = findLastEdits();
+        if (lastEdits != null) {
+            Changes changes = Changes.collect(action -> {
+                for (int edit : lastEdits) {
+                    action.accept(edit);
+                }
+            });
             return rows.subtract(RowSet.of(changes.removed)).unite(RowSet.of(changes.added));
         }
         int maxAddedRow =
@@ -109,10 +119,10 @@ public final class EditSequence {
     }
 
     private record Changes(IdSet added, IdSet removed) {
-        static Changes collect(LastEdits edits) {
+        static Changes collect(Consumer<IntConsumer> sortedEdits) {
             IdSet.Builder added = new IdSet.Builder();
             IdSet.Builder removed = new IdSet.Builder();
-            edits.forEachEdit(edit -> (edit < 0 ? removed : added).add(toRow(edit)));
+            sortedEdits.accept(edit -> (edit < 0 ? removed : added).add(toRow(edit)));
             return new Changes(added.build(), removed.build());
         }
     }
@@ -126,11 +136,13 @@ public final class EditSequence {
     }
 
     private int[] sortLastEdits() {
-        int[] edits = new int[(int) countEdits()];
-        int offset = 0;
-        for (Slice slice : slices) {
-            System.arraycopy(slice.reader.get(), 0, edits, offset, slice.editCount);
-            offset += slice.editCount;
+        int[] edits = slices.size() == 1 ? slices.getFirst().reader.get() : joinSlices();
+        int ascendingCount = 1;
+        while (ascendingCount < edits.length && toRow(edits[ascendingCount - 1]) < toRow(edits[ascendingCount])) {
+            ascendingCount++;
+        }
+        if (ascendingCount >= edits.length) {
+            return edits;
         }
         long[] order = EditOrder.sortEdits(edits.length, index -> toRow(edits[index]));
         int[] result = new int[edits.length];
@@ -140,7 +152,17 @@ public final class EditSequence {
                 result[count++] = edits[EditOrder.getIndex(order[index])];
             }
         }
-        return Arrays.copyOf(result, count);
+        return count == result.length ? result : Arrays.copyOf(result, count);
+    }
+
+    private int[] joinSlices() {
+        int[] edits = new int[(int) countEdits()];
+        int offset = 0;
+        for (Slice slice : slices) {
+            System.arraycopy(slice.reader.get(), 0, edits, offset, slice.editCount);
+            offset += slice.editCount;
+        }
+        return edits;
     }
 
     private void forEachLastEdit(int part, IntConsumer action) {
@@ -148,7 +170,7 @@ public final class EditSequence {
         BitSet editedOffsets = new BitSet();
         long[] removedWords = new long[PART_ROWS / Long.SIZE];
         for (Slice slice : slices) {
-            if (slice.parts.get(part)) {
+            if (slice.firstPart <= part && part <= slice.lastPart) {
                 for (int edit : slice.reader.get()) {
                     if (toRow(edit) / PART_ROWS == part) {
                         int offset = toRow(edit) - firstRow;

@@ -25,6 +25,9 @@ final class UnsavedEdits {
         batches.forEach(batch -> countEdits(batch, isSelected));
         int editCount = 0;
         for (int tagId = 0; tagId < endIndexes.length; tagId++) {
+            if (endIndexes[tagId] > 0) {
+                changedIds.set(tagId);
+            }
             int count = rewrittenIds.get(tagId) ? 0 : endIndexes[tagId];
             endIndexes[tagId] = editCount;
             editCount += count;
@@ -60,11 +63,12 @@ final class UnsavedEdits {
                     endIndexes =
                             Arrays.copyOf(endIndexes, Math.max(tagId + 1, endIndexes.length + endIndexes.length / 4));
                 }
-                changedIds.set(tagId);
-                switch (batch.getKind(index)) {
-                    case ADD, REMOVE, UNCHECKED_ADD, UNCHECKED_REMOVE, VALUE -> endIndexes[tagId]++;
-                    case CREATED, REPLACED, DROPPED -> rewrittenIds.set(tagId);
-                    case TOUCHED -> {}
+                EditKind kind = batch.getKind(index);
+                if (kind.hasRow()) {
+                    endIndexes[tagId]++;
+                } else {
+                    changedIds.set(tagId);
+                    rewrittenIds.set(tagId, rewrittenIds.get(tagId) || kind != EditKind.TOUCHED);
                 }
             }
         }
@@ -73,12 +77,9 @@ final class UnsavedEdits {
     private void copyEdits(EditBatch batch) {
         for (int index = 0; index < batch.getEditCount(); index++) {
             int tagId = batch.getTagId(index);
-            if (changedIds.get(tagId) && !rewrittenIds.get(tagId)) {
-                switch (batch.getKind(index)) {
-                    case ADD, UNCHECKED_ADD, VALUE -> edits[endIndexes[tagId]++] = batch.getRow(index);
-                    case REMOVE, UNCHECKED_REMOVE -> edits[endIndexes[tagId]++] = ~batch.getRow(index);
-                    default -> {}
-                }
+            EditKind kind = batch.getKind(index);
+            if (kind.hasRow() && changedIds.get(tagId) && !rewrittenIds.get(tagId)) {
+                edits[endIndexes[tagId]++] = batch.getRow(index) ^ kind.getRemovalMask();
             }
         }
     }

@@ -33,7 +33,7 @@ class RecordReaderTest {
         StoredTag tag = readRecord(writeRecord(edits));
 
         List<Integer> lastEdits = new ArrayList<>();
-        tag.edits().resolveEdits().forEachEdit(lastEdits::add);
+        tag.edits().forEachLastEdit(lastEdits::add);
         assertThat(lastEdits).isEqualTo(List.copyOf(expected.values()));
         assertThat(tag.computeMembers().collectRows())
                 .isEqualTo(IdSet.of(expected.values().stream()
