@@ -28,7 +28,7 @@ public final class TagBudget {
     /** An update with a name takes at least 4 bytes of a batch, and a replace stores the name twice. */
     private static final int MAX_BYTES_PER_BATCH_BYTE = 2 * (TagDictionary.NAME_OVERHEAD_BYTES / 4 + 1);
 
-    private static final int COARSE_BOUND_DIVISOR = 64;
+    private static final int COARSE_BOUND_DIVISOR = 8;
 
     /** A node that lags can exceed its limit, and a rebuilt or restored node must hold the result. */
     private static final int SNAPSHOT_LIMIT_FACTOR = 3;
@@ -110,11 +110,15 @@ public final class TagBudget {
     public long estimateNewBytes(Operation operation, ReadView view, long freeBytes, long shareBytes) {
         byte[] batch = operation.findBatch();
         if (batch != null) {
-            long spareBytes = Math.min(shareBytes, freeBytes / 2) - reservedBytes;
+            long allowedBytes = Math.min(shareBytes, freeBytes / 2);
+            long spareBytes = allowedBytes - reservedBytes;
             long maxBytes = (long) batch.length * MAX_BYTES_PER_BATCH_BYTE;
-            // The first bound takes no time, but a few large batches with it would leave the rest to the lookups.
-            if (maxBytes > spareBytes / COARSE_BOUND_DIVISOR && spareBytes > 0) {
-                maxBytes = computeMaxNameBytes(batch);
+            // The first bound takes no time, but a backlog of batches with it would leave the rest to the lookups,
+            // which slow down the loop.
+            if (reservedBytes + maxBytes > allowedBytes / COARSE_BOUND_DIVISOR && spareBytes > 0) {
+                boolean hasCopies =
+                        !operation.isUpdate() || !view.tagVersions().staged().isEmpty();
+                maxBytes = (hasCopies ? 2 : 1) * computeMaxNameBytes(batch);
             }
             if (maxBytes <= spareBytes) {
                 return maxBytes;
@@ -147,11 +151,11 @@ public final class TagBudget {
                 <= freeRecoveryBytes;
     }
 
-    /** Takes each name of {@code batch} for new, and for one that a replace stores twice. That is ten times as fast as looking them up. */
+    /** Takes each name of {@code batch} for new. That is ten times as fast as looking them up. */
     private static long computeMaxNameBytes(byte[] batch) {
         long byteCount = 0;
         for (UpdateBatch.Cursor update = UpdateBatch.wrap(batch).openCursor(); update.next(); ) {
-            byteCount += 2L * (TagDictionary.NAME_OVERHEAD_BYTES + update.getTagLength());
+            byteCount += TagDictionary.NAME_OVERHEAD_BYTES + (long) update.getTagLength();
         }
         return byteCount;
     }

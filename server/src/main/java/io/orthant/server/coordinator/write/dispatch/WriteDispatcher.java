@@ -50,6 +50,11 @@ import org.jspecify.annotations.Nullable;
  * is silent, or its range has another leader. Only the event loop may call it.
  */
 public final class WriteDispatcher {
+    /** From this many cores on, the event loop limits the rate of updates, and a worker cuts what takes longer than waking it. */
+    private static final int MANY_CORE_COUNT = 8;
+
+    private static final int MAX_LOOP_CUT_BYTES = 32 << 10;
+
     /** Above a relay's pause plus a commit, so that a healthy relay is rarely pinged. */
     private static final long LATE_RELAY_NANOS = MILLISECONDS.toNanos(60);
 
@@ -205,7 +210,8 @@ public final class WriteDispatcher {
     private void cutPart(WritePart part) {
         long[] firstIds = listFirstIds(view, part.interval);
         firstIds[0] = part.interval.firstId();
-        if (part.getByteCount() <= WriteBudget.BULK_BYTES) {
+        boolean hasManyCores = environment.workers().getParallelism() >= MANY_CORE_COUNT;
+        if (part.getByteCount() <= (hasManyCores ? MAX_LOOP_CUT_BYTES : WriteBudget.BULK_BYTES)) {
             cutWithinBudget(part, firstIds, Runnable::run);
         } else {
             environment.workers().execute(Workers.Priority.WRITE, () -> cutWithinBudget(part, firstIds, loop));
