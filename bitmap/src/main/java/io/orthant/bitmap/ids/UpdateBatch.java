@@ -16,6 +16,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Some kinds end with an <em>argument</em>, which is also prefixed by its length: {@link PackedValues} for {@code PUT} and {@code
  * INCREMENT}, and one byte with the prefix's length minus one for {@code ASSIGN}.
+ *
+ * <p>An {@code ADD} of the same single user as the {@code ADD} before it may have a flag in place of its IDs. So a load of string IDs that is
+ * grouped by user carries and looks up each string once.
  */
 public final class UpdateBatch {
     /** The ordinals are part of the encoding. */
@@ -85,6 +88,9 @@ public final class UpdateBatch {
 
     /** Another flag; see {@link #mayHaveIncrements}. */
     private static final int HAS_INCREMENTS = 0x10;
+
+    /** A flag in the kind's byte; see {@link Cursor#repeatsUser}. */
+    private static final int REPEATS_USER = 0x40;
 
     private static final int HEADER_BYTES = 1 + Long.BYTES;
     private static final Kind[] KINDS = Kind.values();
@@ -165,14 +171,26 @@ public final class UpdateBatch {
     /** Throws {@link IllegalArgumentException} unless all updates are complete and their chunks in {@code bounds}. */
     public void checkStructure(IdInterval bounds) {
         try {
+            boolean mayRepeat = false;
             for (Cursor cursor = openCursor(); cursor.next(); ) {
+                if (cursor.repeatsUser()) {
+                    if (!mayRepeat
+                            || cursor.getKind() != Kind.ADD
+                            || cursor.tagLength < 0
+                            || cursor.end > bytes.length) {
+                        throw new IllegalArgumentException("invalid repetition of a user at offset " + cursor.offset);
+                    }
+                    continue;
+                }
                 if (cursor.tagLength < 0
                         || cursor.idsEnd < cursor.idsOffset
                         || cursor.end < cursor.argumentOffset
                         || cursor.end > bytes.length) {
                     throw new IllegalArgumentException("invalid length in the update at offset " + cursor.offset);
                 }
-                if (!cursor.hasValidArgument(cursor.getIds().checkBlocks(bounds))) {
+                long idCount = cursor.getIds().checkBlocks(bounds);
+                mayRepeat = idCount == 1 && cursor.getKind() == Kind.ADD;
+                if (!cursor.hasValidArgument(idCount)) {
                     throw new IllegalArgumentException("invalid argument in the update at offset " + cursor.offset);
                 }
             }
@@ -217,11 +235,13 @@ public final class UpdateBatch {
         long[] byteCounts = new long[firstIds.length];
         new Partitioner(
                         firstIds,
-                        (index, update, idsOffset, idsEnd, _, idCount) -> byteCounts[index] += (long) update.idsOffset
-                                - update.offset
-                                + idsEnd
-                                - idsOffset
-                                + update.measureArgument(idCount))
+                        (index, update, idsOffset, idsEnd, _, idCount) -> byteCounts[index] += update.repeatsUser()
+                                ? update.end - update.offset
+                                : (long) update.idsOffset
+                                        - update.offset
+                                        + idsEnd
+                                        - idsOffset
+                                        + update.measureArgument(idCount))
                 .distributeUpdates(openCursor());
         return byteCounts;
     }
@@ -234,6 +254,7 @@ public final class UpdateBatch {
     private static final class Partitioner {
         private final long[] firstIds;
         private final PartSink sink;
+        private int lastIndex;
 
         Partitioner(long[] firstIds, PartSink sink) {
             this.firstIds = firstIds;
@@ -247,6 +268,10 @@ public final class UpdateBatch {
         }
 
         private void distributeUpdate(Cursor update) {
+            if (update.repeatsUser()) {
+                sink.acceptUpdate(lastIndex, update, update.idsOffset, update.idsEnd, 0, 1);
+                return;
+            }
             IdSet.Cursor ids = update.getIds();
             boolean hasChunk = ids.next();
             if (!hasChunk) {
@@ -271,6 +296,7 @@ public final class UpdateBatch {
                 } while (hasChunk && ids.getBaseId() <= lastId);
                 sink.acceptUpdate(index, update, offset, end, firstRank, pairCount);
                 firstRank += pairCount;
+                lastIndex = index;
             }
         }
 
@@ -306,6 +332,8 @@ public final class UpdateBatch {
         public Cursor reopen() {
             Cursor copy = new Cursor(bytes);
             copy.end = offset;
+            copy.idsOffset = idsOffset;
+            copy.idsEnd = idsEnd;
             return copy;
         }
 
@@ -317,6 +345,11 @@ public final class UpdateBatch {
             offset = end;
             tagLength = (int) ids.seek(offset + 1, bytes.length).readVarint();
             tagOffset = ids.getPosition();
+            if (repeatsUser()) {
+                end = tagOffset + tagLength;
+                argumentOffset = end;
+                return true;
+            }
             int idsLength = (int) ids.seek(tagOffset + tagLength, bytes.length).readVarint();
             idsOffset = ids.getPosition();
             idsEnd = idsOffset + idsLength;
@@ -331,7 +364,12 @@ public final class UpdateBatch {
         }
 
         public Kind getKind() {
-            return KINDS[bytes[offset]];
+            return KINDS[bytes[offset] & ~REPEATS_USER];
+        }
+
+        /** Returns whether the encoding says that this update adds the same single user as the previous one. */
+        public boolean repeatsUser() {
+            return (bytes[offset] & REPEATS_USER) != 0;
         }
 
         public String getTag() {
@@ -444,6 +482,13 @@ public final class UpdateBatch {
             return this;
         }
 
+        /** Appends an {@code ADD} of the user of the previous update, which must be an {@code ADD} of one user. */
+        public Builder appendForSameUser(byte[] utf8Tag) {
+            writeHead(Kind.ADD.ordinal() | REPEATS_USER, utf8Tag, 0, utf8Tag.length);
+            pairCount++;
+            return this;
+        }
+
         /** Appends a kind that {@link Kind#hasValues}. */
         public Builder appendValues(Kind kind, String tag, IdValues pairs) {
             if (!kind.hasValues()) {
@@ -480,7 +525,12 @@ public final class UpdateBatch {
                 idCount += chunk.getCardinality();
             }
             hasIncrements |= update.getKind() == Kind.INCREMENT;
-            copyUpdate(update, update.idsOffset, update.idsEnd, 0, idCount);
+            if (update.repeatsUser()) {
+                copyKindAndTag(update);
+                writeIds(update.bytes, update.idsOffset, update.idsEnd - update.idsOffset, idCount);
+            } else {
+                copyUpdate(update, update.idsOffset, update.idsEnd, 0, idCount);
+            }
             return this;
         }
 
@@ -548,11 +598,13 @@ public final class UpdateBatch {
         }
 
         private void copyArgument(Cursor update) {
-            sink.writeBytes(update.bytes, update.idsEnd, update.end - update.idsEnd);
+            if (update.getKind().hasArgument()) {
+                sink.writeBytes(update.bytes, update.idsEnd, update.end - update.idsEnd);
+            }
         }
 
         private void copyKindAndTag(Cursor update) {
-            sink.writeBytes(update.bytes, update.offset, update.tagOffset + update.tagLength - update.offset);
+            writeHead(update.getKind(), update.bytes, update.tagOffset, update.tagLength);
         }
 
         private void writeHeader() {
@@ -572,7 +624,11 @@ public final class UpdateBatch {
         }
 
         private void writeHead(Kind kind, byte[] bytes, int tagOffset, int tagLength) {
-            sink.writeByte(kind.ordinal());
+            writeHead(kind.ordinal(), bytes, tagOffset, tagLength);
+        }
+
+        private void writeHead(int kindAndFlag, byte[] bytes, int tagOffset, int tagLength) {
+            sink.writeByte(kindAndFlag);
             sink.writeVarint(tagLength);
             sink.writeBytes(bytes, tagOffset, tagLength);
         }

@@ -39,6 +39,9 @@ public final class BatchMapper {
     private int finishedSearchCount;
     private int nextSearch;
 
+    /** For an update that repeats the user of the previous one. */
+    private int lastListedRow;
+
     @SuppressWarnings("unused") // Keeps the JIT from removing the loads.
     private long prefetchSink;
 
@@ -97,7 +100,7 @@ public final class BatchMapper {
      * for an ID without a row unless the update adds users. {@code update} must name a tag.
      */
     public void mapChunk(UpdateBatch.Cursor update, IdSet.Cursor chunk, int[] target) {
-        mapIds(provideTile(update, chunk), chunk, assignsRows(update), target);
+        mapIds(update, provideTile(update, chunk), chunk, assignsRows(update), target);
         if (suppressed != null && !suppressed.isEmpty()) {
             for (int index = 0; index < chunk.getCardinality(); index++) {
                 target[index] = target[index] < 0 || suppressed.containsRow(target[index]) ? -1 : target[index];
@@ -137,7 +140,7 @@ public final class BatchMapper {
             if (chunk.getCardinality() > chunkRows.length) {
                 chunkRows = new int[Math.max(chunk.getCardinality(), 2 * chunkRows.length)];
             }
-            mapIds(tile, chunk, assignsRows, chunkRows);
+            mapIds(update, tile, chunk, assignsRows, chunkRows);
             for (int index = 0; index < chunk.getCardinality(); index++) {
                 collectRow(chunkRows[index]);
             }
@@ -185,7 +188,7 @@ public final class BatchMapper {
         Set<Long> denseChunks = new TreeSet<>();
         searchedCount = 0;
         while (update.next()) {
-            for (IdSet.Cursor chunk = update.getIds(); chunk.next(); ) {
+            for (IdSet.Cursor chunk = update.getIds(); !update.repeatsUser() && chunk.next(); ) {
                 if (findDirectTile(chunk) >= 0) {
                     continue;
                 }
@@ -213,8 +216,10 @@ public final class BatchMapper {
     }
 
     /** @param tile the chunk's direct tile, or -1 */
-    private void mapIds(int tile, IdSet.Cursor chunk, boolean assignsRows, int[] target) {
-        if (!chunk.isArray()) {
+    private void mapIds(UpdateBatch.Cursor update, int tile, IdSet.Cursor chunk, boolean assignsRows, int[] target) {
+        if (tile < 0 && update.repeatsUser()) {
+            target[0] = lastListedRow;
+        } else if (!chunk.isArray()) {
             int[] count = {0};
             chunk.forEachId(id -> target[count[0]++] =
                     tile >= 0 ? mapDirectId(tile, id, assignsRows) : mapListedInteger(id, assignsRows));
@@ -231,6 +236,7 @@ public final class BatchMapper {
                         chunk.getCardinality() <= MAX_BATCHED_CARDINALITY ? takeLowerBound() : findLowerBound(id);
                 target[index] = mapListedId(id, text, lowerBound, assignsRows);
             }
+            lastListedRow = target[0];
         }
     }
 

@@ -12,10 +12,12 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.IntToLongFunction;
+import java.util.function.IntUnaryOperator;
 
 /**
  * Groups rows by tag into batches. A batch holds all additions of its rows, followed by the removals that no later row
- * undoes, which has the effect of the rows in their order.
+ * undoes, which has the effect of the rows in their order. Additions of string IDs with several rows each are grouped by user instead.
  */
 public final class PairCollector {
     /** A row takes 20 bytes here, and 2 to 12 once encoded. Smaller batches repeat more tag names. */
@@ -23,6 +25,9 @@ public final class PairCollector {
 
     /** Holds about 25,000 tags of ordinary length. */
     private static final int MAX_TABLE_BYTES = 2 << 20;
+
+    /** From here on, repeating the names costs less than repeating the users. */
+    private static final int MIN_ROWS_PER_USER = 2;
 
     private final List<ImportBatch> batches = new ArrayList<>();
     private final UpdateBatch.Builder updates = new UpdateBatch.Builder();
@@ -87,8 +92,40 @@ public final class PairCollector {
         if (!strings.isEmpty()) {
             sortStrings();
         }
+        if (!strings.isEmpty() && removalCount == 0 && rowCount >= MIN_ROWS_PER_USER * strings.size()) {
+            appendByUser();
+        } else {
+            appendByTag();
+        }
+        batches.add(new ImportBatch(updates.build(), rowCount, removalCount < rowCount, removalCount > 0, ""));
+        rowCount = 0;
+        removalCount = 0;
+        tags = new TagTable();
+        strings.clear();
+    }
+
+    private void appendByUser() {
+        long[] pairs = new long[rowCount];
+        int[] ends = groupRows(row -> (int) signedIds[row], strings.size(), row -> tagNumbers[row], pairs);
+        for (int user = 0, start = 0; user < ends.length; start = ends[user++]) {
+            Arrays.sort(pairs, start, ends[user]);
+            for (int index = start; index < ends[user]; index++) {
+                byte[] utf8Tag = tags.getUtf8Name((int) pairs[index]);
+                if (index == start) {
+                    updates.append(
+                            Kind.ADD,
+                            new String(utf8Tag, StandardCharsets.UTF_8),
+                            stringSet.add(strings.get(user)).build());
+                } else if (pairs[index] != pairs[index - 1]) {
+                    updates.appendForSameUser(utf8Tag);
+                }
+            }
+        }
+    }
+
+    private void appendByTag() {
         long[] groupedIds = new long[rowCount];
-        int[] ends = groupRowsByTag(groupedIds);
+        int[] ends = groupRows(row -> tagNumbers[row], tags.getTagCount(), row -> signedIds[row], groupedIds);
         for (Kind kind : removalCount > 0 ? List.of(Kind.ADD, Kind.REMOVE) : List.of(Kind.ADD)) {
             for (int tagNumber = 0; tagNumber < ends.length; tagNumber++) {
                 int start = tagNumber == 0 ? 0 : ends[tagNumber - 1];
@@ -100,11 +137,6 @@ public final class PairCollector {
                 }
             }
         }
-        batches.add(new ImportBatch(updates.build(), rowCount, removalCount < rowCount, removalCount > 0, ""));
-        rowCount = 0;
-        removalCount = 0;
-        tags = new TagTable();
-        strings.clear();
     }
 
     private void appendUpdate(Kind kind, byte[] utf8Tag, int idCount) {
@@ -156,19 +188,20 @@ public final class PairCollector {
         System.arraycopy(sorted, 0, keys, start, sorted.length);
     }
 
-    /** Fills {@code groupedIds} by a stable counting sort, and returns where each tag's rows end in it. */
-    private int[] groupRowsByTag(long[] groupedIds) {
-        int[] offsets = new int[tags.getTagCount()];
+    /** Fills {@code groupedValues} by a stable counting sort, and returns where the rows of each key end in it. */
+    private int[] groupRows(
+            IntUnaryOperator keyByRow, int keyCount, IntToLongFunction valueByRow, long[] groupedValues) {
+        int[] offsets = new int[keyCount];
         for (int row = 0; row < rowCount; row++) {
-            offsets[tagNumbers[row]]++;
+            offsets[keyByRow.applyAsInt(row)]++;
         }
         int total = 0;
-        for (int tagNumber = 0; tagNumber < offsets.length; tagNumber++) {
-            total += offsets[tagNumber];
-            offsets[tagNumber] = total - offsets[tagNumber];
+        for (int key = 0; key < keyCount; key++) {
+            total += offsets[key];
+            offsets[key] = total - offsets[key];
         }
         for (int row = 0; row < rowCount; row++) {
-            groupedIds[offsets[tagNumbers[row]]++] = signedIds[row];
+            groupedValues[offsets[keyByRow.applyAsInt(row)]++] = valueByRow.applyAsLong(row);
         }
         return offsets;
     }
