@@ -115,6 +115,7 @@ public final class Applier {
     private RangeSummary summary;
     private long chargedBytes;
     private boolean isMemoryRetryScheduled;
+    private boolean isApplyingBulk;
     private boolean isClosed;
 
     Applier(Environment environment, DeltaBudget budget, ApplyQueue queue, RangeState state, Listener listener) {
@@ -194,6 +195,11 @@ public final class Applier {
         closeStore(state.getStore());
         state = newState;
         publishView();
+    }
+
+    /** Returns whether long entries are being applied, or wait for a worker. */
+    boolean isApplyingBulk() {
+        return isApplyingBulk;
     }
 
     public boolean isLoading() {
@@ -326,6 +332,7 @@ public final class Applier {
 
     private void applyOnBulkWorker(List<Entry> entries, long estimatedGrowthBytes, Runnable cleanup) {
         updateCharge(estimatedGrowthBytes);
+        isApplyingBulk = true;
         long maxDeltaBytes = chargedBytes;
         List<RangeState.Result> results = new ArrayList<>();
         startBulkWorker(
@@ -368,6 +375,7 @@ public final class Applier {
 
     private void finishWorker(Runnable completion) {
         owner = Owner.LOOP;
+        isApplyingBulk = false;
         completion.run();
         while (owner == Owner.LOOP && !exclusiveTasks.isEmpty()) {
             exclusiveTasks.remove().run();

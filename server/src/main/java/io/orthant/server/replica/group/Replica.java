@@ -271,8 +271,9 @@ public final class Replica implements LocalReplica {
     @Override
     public void awaitView(long minimumIndex, Consumer<@Nullable ReadView> callback) {
         raft.recordRead();
-        if (!isLeader()
-                && (host.isWarmingUp() || raft.getCommitIndex() - getAppliedIndex() > MAX_AWAITED_ENTRY_COUNT)) {
+        boolean isBehind =
+                applier.isApplyingBulk() || raft.getCommitIndex() - getAppliedIndex() > MAX_AWAITED_ENTRY_COUNT;
+        if (!isLeader() && (host.isWarmingUp() || isBehind)) {
             callback.accept(null);
             return;
         }

@@ -20,7 +20,6 @@ import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Counts of another tag while the committed {@code Stage} step of a prefix replace waits for a worker on every replica. */
 class ApplyBacklogTest {
@@ -58,9 +57,6 @@ class ApplyBacklogTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "a retry makes the leader apply all committed entries first",
-            withExceptions = AssertionError.class)
     void countAfterAShortPauseOfTheLeaderAwaitsNoWriteTask() {
         leader.process().pause();
         // The first count makes entryNode suspect the leader, so the second starts on a follower.

@@ -62,6 +62,14 @@ final class RangeRead {
         return passCount > 0;
     }
 
+    /** Returns the flag {@code isRetry} of a target. Rule L cannot have failed for a leader that has not been asked to evaluate. */
+    boolean needsAttestedIndex(String nodeId) {
+        return isRetry()
+                && (!nodeId.equals(route.leaderNodeId())
+                        || evaluatorAttempts.stream()
+                                .anyMatch(attempt -> attempt.getNodeId().equals(nodeId)));
+    }
+
     boolean isBackingOff() {
         return reader.ticker.getObservedNanos() < nextPassNanos;
     }

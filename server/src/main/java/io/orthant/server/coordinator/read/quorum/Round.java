@@ -221,7 +221,7 @@ final class Round {
                     route.descriptor().getGeneration(),
                     isEvaluator,
                     nodeId.equals(route.leaderNodeId()),
-                    read.isRetry()));
+                    read.needsAttestedIndex(nodeId)));
         }
         if (!nodeIds.isEmpty()) {
             read.finishPass();
