@@ -1,3 +1,5 @@
+[stored-columns.md](stored-columns.md) supersedes the exact counts below, and [change-logs.md](change-logs.md) the log per set.
+
 # Stored sets, and counts that are updated from edits
 
 ## Problem

@@ -1,0 +1,73 @@
+# Stored columns, and what else a new count could save
+
+## Problem
+
+A new [analyst count](analyst-benchmark.md) cost the workers of `analyst-local` 18 to 20.5 ms, or as many µs per tile; the target allows about 12. Two findings came first:
+
+- 60% of the evaluations ran on followers, so every node kept [stored sets](stored-sets.md) for all ranges, in a third of the memory per range. On one thread that alone was 17.6 µs per tile against 13.1 to 15.2.
+- Age and income bands took a third of the sets' memory, and a band still read three or four bitsets that no other count of its pass shared.
+
+## Method
+
+One thread per range of 2^21 users of the full-size data, with that range's share of the update stream, on two reserved cores of a busy AMD EPYC (Zen 4). **The same code took 9 to 15 µs per tile within an hour,**
+so the variants ran in one JVM on the same new counts in turn, each with its own sets, and had to agree. Passes had 30 to 60 counts, and 16 MB were read between two. Names were resolved before.
+The *budget* is the sets' memory as a share of the range's tags: 15% if a range is read on one of three replicas, and otherwise 5%.
+
+| Before, at 15% | Narrow | Visits | Event | Threshold of visits | Of an event | Wide | Very wide | Mix |
+|---|---|---|---|---|---|---|---|---|
+| Share of the counts | 50% | 12.6% | 8.4% | 8.4% | 5.6% | 14% | 1% | |
+| µs per tile, in passes of one class | 5.9 | 8.1 | 13.5 | 14.4 | 22 | 19.7 | 132 | 11.1 |
+| Share of the time | 26% | 9% | 10% | 11% | 11% | 25% | 12% | |
+
+## Columns
+
+An attribute has one value per user, so six bitsets can hold any of 63 tags, and all counts of a pass read the same six.
+
+| Question | Options | Choice |
+|---|---|---|
+| Encoding | Prefix unions give a band from two bitsets, but take 70 for the ages. A byte per row needs a table lookup that only AVX-512 has | Binary digits: an interval is 12 instructions per vector, and a listed value 7 |
+| Which tags form one | Declared attributes exist only for `assign`. Learning them from the counts needs rebuilds | The names up to the last `:` or `=`. A wrong guess costs one tile's count of the rows with two tags |
+| 1,000 devices | Ten digits | The 63 largest, which hold most of the values that counts read. The others stay lists |
+| Users with two values | Discarding the column would let one dirty row end it | They have code 0, and a list beside it has their tags. Above 0.4% of the rows the column is discarded |
+
+## Each change by itself
+
+| µs per count and tile, two ranges | 15% | 5% | Narrow counts only, 15% |
+|---|---|---|---|
+| Before | 12.4, 12.2 | 13.3, 13.2 | 7.4, 7.0 |
+| Stored counts saturate at the digits that their thresholds need | 12.3, 11.8 | | 7.2, 6.7 |
+| And columns | 10.9, 10.7 | 11.9, 11.7 | 6.4, 5.8 |
+
+No count repeats here. In passes of 10 narrow counts, columns gained nothing: their digits then come from memory. I had expected twice the gain, since I took ages and devices for lists. From 1/64 of the users on a tag is a bitset.
+
+A cold node's first 1,800 counts cost 1.4 times as much as later ones, with compiled code. Building more than four sets per pass, columns first, took 4 to 9% off the first 3,000.
+
+## No gain
+
+| Attempt | Result |
+|---|---|
+| A budget of 100% | 12.2 against 10.8: each set is built on new pages, and few are used enough |
+| A column only where it saves 500 or 1,100 ns per tile | 1.01 and 1.04 |
+| Admission after eight builds' worth instead of three, also with a budget of 30% | 0.99 to 1.03 |
+| A set must save two bitsets instead of one | 1.00, with a fifth fewer builds. Kept |
+
+What remains is mostly lists: wide unions and windows of events load and scatter 10,000 values per tile or more, at about 0.8 ns each, and no two counts read the same ones.
+
+## A count that differs by one edit
+
+Half of the new counts edit an earlier one, and 78% of those edit a filter. The filter is drawn anew, so the difference of the two audiences is as large as either, and only the other clause can be reused.
+Commit e1f1e786 copies each expensive union to a stored set while a pass scans it, and keeps those in a queue, in half of the memory. Commit 58ffda4d removes that.
+
+| Time with it, against without | 15% | 5% |
+|---|---|---|
+| Unions from 6 µs per tile on | 0.96, 0.96 | 1.04, 1.07 |
+| From 10 µs on | 0.93, 0.97 | 1.03, 1.08 |
+| From 16 µs on, in a quarter of the memory | 0.96, 0.96 | 0.99, 1.00 |
+| Only wide counts; very wide ones; windows of an event | 0.86; 0.71; 0.98 | |
+
+My estimate was 0.85. A set is used 0.4 times on average, each remove since needs a probe of all its tags, and it displaces the windows of popular events. 4% did not justify a second kind of admission.
+
+## Row order
+
+[The prototype](planner.md#ordering-rows-by-an-attribute) gained 1.25 to 1.45 times, more than anything above, partly by skipping the age bands that columns now make cheap. It is still not built. Beside the costs listed there,
+rows in another order than their IDs make an [export](../docs/performance.md#other-data) about 100 times slower per ID and an update 1.5 times, and a newly loaded cluster would have to renumber every range before it gains.
