@@ -164,6 +164,12 @@ public final class FailureDetector {
         return true;
     }
 
+    /** Returns that of the node's last answered probe, or 0. */
+    public long getRoundTripNanos(String nodeId) {
+        Peer peer = peers.get(nodeId);
+        return peer == null ? 0 : peer.roundTripNanos;
+    }
+
     /** Probes the node unless it has sent a message recently. */
     public Reachability probeReachability(String nodeId) {
         Peer peer = getPeer(nodeId);

@@ -18,7 +18,7 @@ import java.util.stream.Stream;
  */
 public final class ClusterRoles {
     /** Up to this size, a node may contact all others. */
-    private static final int MAX_SMALL_CLUSTER_SIZE = 50;
+    public static final int MAX_SMALL_CLUSTER_SIZE = 50;
 
     private final Directory directory;
     private List<NodeInfo> nodes = List.of();

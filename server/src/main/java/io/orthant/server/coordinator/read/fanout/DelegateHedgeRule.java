@@ -57,7 +57,7 @@ final class DelegateHedgeRule implements HedgeRule {
             detector.probeLateNode(nodeId, timing.ageNanos());
         }
         // One slow probe must not repeat the whole backlog of an overloaded cell.
-        if (isUnresponsive(nodeId, attempt.isSubstitute(), Math.max(timing.typicalNanos(), timing.ageNanos() / 3))) {
+        if (isUnresponsive(nodeId, attempt.isSubstitute(), timing.typicalNanos(), timing.ageNanos())) {
             return Decision.HEDGE;
         }
         boolean isFarBehind =
@@ -65,10 +65,20 @@ final class DelegateHedgeRule implements HedgeRule {
         return isFarBehind && !attempt.isSubstitute() ? Decision.HEDGE_WITH_TOKEN : Decision.WAIT;
     }
 
-    boolean isUnresponsive(String nodeId, boolean isSubstitute, long latencyNanos) {
-        // isSuspected probes the node, which lets a silent substitute return.
-        return isSubstitute
-                ? detector.isSilent(nodeId, SUBSTITUTE_SILENCE_NANOS) && detector.isSuspected(nodeId)
-                : detector.isProbeOverdue(nodeId, Math.clamp(latencyNanos, MIN_TIMEOUT_NANOS, MAX_TIMEOUT_NANOS));
+    /** @param ageNanos of the request, or 0 before it is sent */
+    boolean isUnresponsive(String nodeId, boolean isSubstitute, long typicalNanos, long ageNanos) {
+        if (isSubstitute) {
+            // isSuspected probes the node, which lets a silent substitute return.
+            return detector.isSilent(nodeId, SUBSTITUTE_SILENCE_NANOS) && detector.isSuspected(nodeId);
+        }
+        if (!detector.isProbeOverdue(
+                nodeId, Math.clamp(Math.max(typicalNanos, ageNanos / 3), MIN_TIMEOUT_NANOS, MAX_TIMEOUT_NANOS))) {
+            return false;
+        }
+        // In an overload all probes are slow. A delegate then stays unless it causes most of the latency, or falls
+        // silent.
+        long silenceNanos =
+                Math.clamp(2 * detector.getRoundTripNanos(nodeId), MAX_TIMEOUT_NANOS, SUBSTITUTE_SILENCE_NANOS);
+        return detector.isProbeOverdue(nodeId, typicalNanos * 2 / 3) || detector.isSilent(nodeId, silenceNanos);
     }
 }

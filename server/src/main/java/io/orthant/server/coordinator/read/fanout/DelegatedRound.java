@@ -33,7 +33,7 @@ final class DelegatedRound {
 
     /** Returns the number of requests sent. */
     int start() {
-        reads.forEach(read -> sendSlice(read, delegator.chooseDelegate(read.slice, _ -> true)));
+        reads.forEach(read -> sendSlice(read, read.chooseFirstDelegate()));
         delegator.ticker.addPoller(this::poll);
         return reads.size();
     }
@@ -64,7 +64,7 @@ final class DelegatedRound {
             if (read.isCutOff()) {
                 stallListener.run();
             }
-            Response.DelegateResult confirmedResult = read.findConfirmedResult();
+            Response.DelegateResult confirmedResult = read.findConfirmedResult(batch.getJobs());
             if (confirmedResult != null) {
                 addResult(read, confirmedResult);
             }

@@ -13,6 +13,8 @@ import io.orthant.server.placement.cluster.ClusterView;
 import io.orthant.server.placement.cluster.NodeInfo;
 import io.orthant.server.placement.cluster.RoleEligibility;
 import io.orthant.server.placement.cluster.Route;
+import io.orthant.server.placement.directory.ClusterRoles;
+import io.orthant.server.rpc.BypassBudget;
 import io.orthant.server.rpc.FailureDetector.Reachability;
 import io.orthant.server.rpc.Ticker;
 import io.orthant.server.runtime.Environment;
@@ -33,6 +35,9 @@ final class Delegator {
     /** Bounds the frames that a substitute aggregator adds, whose rounds cost as many as the usual one's. */
     private static final long MIN_WARM_UP_GAP_NANOS = TimeUnit.MILLISECONDS.toNanos(150);
 
+    /** In a large cluster. Each further one would start cold, and connect to all nodes below it. They span three zones. */
+    private static final int MAX_SUBSTITUTE_COUNT = 5;
+
     final String nodeId;
     final EventLoop loop;
     final Ticker ticker;
@@ -48,6 +53,7 @@ final class Delegator {
     private final RoleEligibility eligibility;
     private final RpcClient rpc;
     private final DelegateHedgeRule hedgeRule;
+    private final BypassBudget<String> bypassBudget;
     private final RandomGenerator random;
     private final int senderHash;
     private long nextWarmUpNanos;
@@ -67,6 +73,7 @@ final class Delegator {
         ticker = rpc.getTicker();
         this.rpc = rpc;
         eligibility = new RoleEligibility(loop, view);
+        bypassBudget = new BypassBudget<>(loop);
         random = environment.random();
         senderHash = new SplittableRandom(nodeId.hashCode()).nextInt();
         nextWarmUpNanos = loop.getNanoTime();
@@ -98,12 +105,31 @@ final class Delegator {
         return messageCount;
     }
 
-    /** Returns this node if no candidate is left. */
+    /** If no candidate is left, returns {@link #findLastResort}. */
+    @Nullable
     String chooseDelegate(Slicer.Slice slice, Predicate<String> isCandidate) {
         String usualNodeId = getUsualDelegate(slice);
         Predicate<String> isUsable = candidate -> isCandidate.test(candidate)
-                && !hedgeRule.isUnresponsive(candidate, !candidate.equals(usualNodeId), hedgePolicy.getTypicalNanos());
-        return Objects.requireNonNullElse(findDelegate(slice, isUsable), nodeId);
+                && !hedgeRule.isUnresponsive(
+                        candidate, !candidate.equals(usualNodeId), hedgePolicy.getTypicalNanos(), 0);
+        String delegateNodeId = findDelegate(slice, isUsable);
+        return delegateNodeId == null ? findLastResort(slice) : delegateNodeId;
+    }
+
+    /**
+     * Returns this node if it may do the work of the slice's delegate, or else null. In a large cluster all entry nodes would do
+     * so at once, and connect to all nodes. So none replaces a root, and few aggregators are replaced (journal/thousand-nodes.md).
+     */
+    @Nullable
+    String findLastResort(Slicer.Slice slice) {
+        boolean isAllowed = !isClusterLarge()
+                || (role != DelegateRole.ROOT
+                        && bypassBudget.tryBypassCell(slice.delegateNodeIds().getFirst()));
+        return isAllowed ? nodeId : null;
+    }
+
+    private boolean isClusterLarge() {
+        return view.getNodes().size() > ClusterRoles.MAX_SMALL_CLUSTER_SIZE;
     }
 
     String getUsualDelegate(Slicer.Slice slice) {
@@ -140,6 +166,10 @@ final class Delegator {
                 voter -> rpc.getDetector().probeReachability(voter.nodeId()).compareTo(worstReachability) <= 0);
     }
 
+    boolean isDown(String delegateNodeId) {
+        return rpc.getDetector().isDown(delegateNodeId);
+    }
+
     boolean isStopped(String delegateNodeId) {
         return rpc.getDetector().isStopped(delegateNodeId);
     }
@@ -168,9 +198,14 @@ final class Delegator {
             return assigned.nodeId();
         }
         String sameZoneNodeId = null;
-        for (int offset = 0; offset < nodeIds.size(); offset++) {
+        int remainingCount = isClusterLarge() ? MAX_SUBSTITUTE_COUNT : nodeIds.size();
+        for (int offset = 0; offset < nodeIds.size() && remainingCount > 0; offset++) {
             NodeInfo node = view.findNode(nodeIds.get((width + offset) % nodeIds.size()));
-            if (node != null && eligibility.isEligible(node.nodeId()) && isUsable.test(node.nodeId())) {
+            if (node == null || !eligibility.isEligible(node.nodeId())) {
+                continue;
+            }
+            remainingCount--;
+            if (isUsable.test(node.nodeId())) {
                 if (assigned == null || node.zone().isEmpty() || !node.zone().equals(assigned.zone())) {
                     return node.nodeId();
                 }

@@ -1,6 +1,7 @@
 package io.orthant.server.coordinator.read.fanout;
 
 import io.orthant.bitmap.IdInterval;
+import io.orthant.server.coordinator.read.protocol.Job;
 import io.orthant.server.coordinator.read.protocol.JobResult;
 import io.orthant.server.coordinator.read.protocol.Response;
 import io.orthant.server.coordinator.read.quorum.HedgePolicy.Attempt;
@@ -9,11 +10,12 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** The requests of one round for one slice, and the choice of the next delegate. */
 final class SliceRead {
-    /** After this many delegates have failed or are late, the node reads the slice itself (I7). */
+    /** After this many delegates have failed or are late, the node reads the slice itself (I7), if it may. */
     private static final int MAX_DELEGATE_ATTEMPTS = 3;
 
     final Slicer.Slice slice;
@@ -29,10 +31,20 @@ final class SliceRead {
     private Response.@Nullable DelegateResult deferredResult;
 
     private boolean hasProbedVoters;
+    private long maxOpenCount;
+
+    /** Whether the last search found neither a further delegate, nor that this node may read the slice itself. */
+    private boolean isExhausted;
 
     SliceRead(Delegator delegator, Slicer.Slice slice) {
         this.delegator = delegator;
         this.slice = slice;
+    }
+
+    /** If all candidates seem unresponsive, the usual one gets the request. */
+    String chooseFirstDelegate() {
+        String nodeId = delegator.chooseDelegate(slice, _ -> true);
+        return nodeId == null ? delegator.getUsualDelegate(slice) : nodeId;
     }
 
     int getAttemptCount() {
@@ -57,9 +69,21 @@ final class SliceRead {
         return true;
     }
 
-    /** Returns the deferred result once neither another delegate nor this node can be expected to do better. */
-    Response.@Nullable DelegateResult findConfirmedResult() {
-        return checkOwnReachability() == Reachability.UNREACHABLE ? deferredResult : null;
+    /** Returns an error for {@code jobs} once neither another delegate nor this node can be expected to do better. */
+    Response.@Nullable DelegateResult findConfirmedResult(List<Job> jobs) {
+        if (deferredResult != null) {
+            return checkOwnReachability() == Reachability.UNREACHABLE ? deferredResult : null;
+        }
+        if (!isExhausted
+                || attempts.stream().anyMatch(attempt -> attempt.isOpen() && !delegator.isDown(attempt.getNodeId()))) {
+            return null;
+        }
+        return new Response.DelegateResult(
+                jobs.stream()
+                        .map(job -> JobResult.ofUnavailableIntervals(
+                                job, slice.scope().intervals()))
+                        .toList(),
+                delegator.width);
     }
 
     /** Returns {@code UNKNOWN} unless a result is deferred and no delegate makes progress. */
@@ -75,7 +99,7 @@ final class SliceRead {
                 return Reachability.UNKNOWN;
             }
         }
-        return hasOwnStall
+        return hasOwnStall || delegator.findLastResort(slice) == null
                 ? Reachability.UNREACHABLE
                 : delegator.probeMajorities(listUnavailableIntervals(deferredResult));
     }
@@ -100,7 +124,9 @@ final class SliceRead {
         if (nodeId == null && !hasProbedVoters && isStalled(attempts.getLast())) {
             // The probes then time out before the delegates report a lost majority, and do not delay that error.
             hasProbedVoters = true;
-            var _ = delegator.probeMajorities(slice.scope().intervals());
+            if (delegator.findLastResort(slice) != null) {
+                var _ = delegator.probeMajorities(slice.scope().intervals());
+            }
         }
         return nodeId == null && checkOwnReachability() == Reachability.REACHABLE ? delegator.nodeId : nodeId;
     }
@@ -110,7 +136,7 @@ final class SliceRead {
         if (!latest.isOpen() && !isStalled(latest)) {
             return chooseDelegate(Set.of());
         }
-        if (attempts.size() > MAX_DELEGATE_ATTEMPTS) {
+        if (attempts.size() > MAX_DELEGATE_ATTEMPTS && latest.getNodeId().equals(delegator.nodeId)) {
             return null;
         }
         if (latest.isOpen() && !latest.isAwaited()) {
@@ -124,7 +150,7 @@ final class SliceRead {
             return null;
         }
         String nodeId = chooseDelegate(stalledDomains);
-        return stalledDomains.contains(delegator.getFailureDomain(nodeId)) ? null : nodeId;
+        return nodeId == null || stalledDomains.contains(delegator.getFailureDomain(nodeId)) ? null : nodeId;
     }
 
     /** Returns whether this node has no working delegate in two failure domains, which the loss of one cannot explain. */
@@ -151,15 +177,19 @@ final class SliceRead {
         return stalledDomains.size() > 1;
     }
 
-    private String chooseDelegate(Set<String> excludedDomains) {
-        if (attempts.size() >= MAX_DELEGATE_ATTEMPTS) {
-            return delegator.nodeId;
+    private @Nullable String chooseDelegate(Set<String> excludedDomains) {
+        Predicate<String> isCandidate = nodeId ->
+                attempts.stream().noneMatch(attempt -> attempt.getNodeId().equals(nodeId))
+                        && !excludedDomains.contains(delegator.getFailureDomain(nodeId));
+        String nodeId = attempts.size() >= MAX_DELEGATE_ATTEMPTS ? delegator.findLastResort(slice) : null;
+        // Requests that were refused do no work, so further delegates may get theirs.
+        maxOpenCount =
+                Math.max(maxOpenCount, attempts.stream().filter(Attempt::isOpen).count());
+        if (nodeId == null && maxOpenCount < MAX_DELEGATE_ATTEMPTS) {
+            nodeId = delegator.chooseDelegate(slice, isCandidate);
         }
-        return delegator.chooseDelegate(
-                slice,
-                nodeId -> attempts.stream()
-                                .noneMatch(attempt -> attempt.getNodeId().equals(nodeId))
-                        && !excludedDomains.contains(delegator.getFailureDomain(nodeId)));
+        isExhausted = nodeId == null;
+        return nodeId;
     }
 
     private Set<String> findStalledDomains() {

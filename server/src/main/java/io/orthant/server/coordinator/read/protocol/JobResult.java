@@ -36,13 +36,21 @@ public record JobResult(
 
     /** Returns the result of {@code job} over no range, which is the identity of {@link #merge}. */
     public static JobResult ofNoRange(Job job, Status status) {
+        return createEmpty(job, status, List.of());
+    }
+
+    public static JobResult ofUnavailableIntervals(Job job, List<IdInterval> intervals) {
+        return createEmpty(job, Status.UNAVAILABLE, intervals);
+    }
+
+    private static JobResult createEmpty(Job job, Status status, List<IdInterval> unavailableIntervals) {
         BitSet operands = new BitSet();
         operands.set(0, job.operandCount());
         return new JobResult(
                 status,
                 new long[job.getValueCount()],
                 operands.toLongArray(),
-                List.of(),
+                unavailableIntervals,
                 List.of(),
                 RestoreVersions.NO_RANGE,
                 OperationDigest.NO_RANGE);

@@ -14,8 +14,8 @@ final class CountHistories {
     /** The edits are kept for less, so an older count would help only on a range without updates. */
     private static final long MAX_IDLE_NANOS = TimeUnit.SECONDS.toNanos(60);
 
-    /** A hedge or a retry of an expression's first count arrives sooner. */
-    private static final long MIN_REPEAT_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+    /** A hedge or a retry of an expression's first count arrives sooner, also in an overload. */
+    private static final long MIN_REPEAT_NANOS = TimeUnit.SECONDS.toNanos(1);
 
     private final MemoryPool memory;
 

@@ -6,11 +6,9 @@ import io.orthant.server.placement.cluster.RoleEligibility;
 import io.orthant.server.placement.cluster.Route;
 import io.orthant.server.placement.policy.CellRole;
 import io.orthant.server.placement.policy.NodeCells;
+import io.orthant.server.rpc.BypassBudget;
 import io.orthant.server.runtime.EventLoop;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -25,27 +23,20 @@ public final class RelaySelector {
     /** Below this size a direct fan-out takes at most 3 ms, about what the extra hop would cost. */
     public static final int DEFAULT_MINIMUM_NODE_COUNT = 32;
 
-    /** The cells whose leaders an entry node may contact itself, since their relays are silent. It bounds the node's peers. */
-    private static final int MAX_BYPASSED_CELL_COUNT = 2;
-
-    /** A cell counts as bypassed for this long after the last part. */
-    private static final long BYPASS_NANOS = TimeUnit.SECONDS.toNanos(10);
-
-    private final EventLoop loop;
     private final ClusterView view;
     private final PeerMonitor peers;
     private final RoleEligibility eligibility;
     private final int minimumNodeCount;
-    private final Map<Integer, Long> bypassNanosByCellIndex = new HashMap<>();
+    private final BypassBudget<Integer> bypassBudget;
     private List<NodeInfo> nodes = List.of();
     private NodeCells cells;
     private List<List<String>> candidatesByCellIndex = List.of();
 
     public RelaySelector(EventLoop loop, ClusterView view, PeerMonitor peers, int minimumNodeCount) {
-        this.loop = loop;
         this.view = view;
         this.peers = peers;
         eligibility = new RoleEligibility(loop, view);
+        bypassBudget = new BypassBudget<>(loop);
         this.minimumNodeCount = minimumNodeCount;
         cells = createCells();
     }
@@ -104,15 +95,7 @@ public final class RelaySelector {
 
     /** Returns whether this node may send parts to the leaders in the cell of {@code route} itself. */
     boolean tryBypassRelays(Route route) {
-        long now = loop.getNanoTime();
-        bypassNanosByCellIndex.values().removeIf(bypassNanos -> now - bypassNanos > BYPASS_NANOS);
-        int cellIndex = getCellIndex(route);
-        if (bypassNanosByCellIndex.size() >= MAX_BYPASSED_CELL_COUNT
-                && !bypassNanosByCellIndex.containsKey(cellIndex)) {
-            return false;
-        }
-        bypassNanosByCellIndex.put(cellIndex, now);
-        return true;
+        return bypassBudget.tryBypassCell(getCellIndex(route));
     }
 
     private NodeCells createCells() {

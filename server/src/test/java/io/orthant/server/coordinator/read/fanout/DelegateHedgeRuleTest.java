@@ -51,6 +51,31 @@ class DelegateHedgeRuleTest {
 
     @Test
     void replacesADelegateInTimeAfterAnOutageHasRaisedTheTypicalLatency() {
+        raiseTypicalLatency();
+        DELEGATE_NODE_IDS.forEach(simulation.getNetwork()::isolateNode);
+        List<HedgePolicy.Attempt> attempts = startRound();
+
+        simulation.runFor(Duration.ofMillis(400));
+
+        assertThat(attempts).noneMatch(HedgePolicy.Attempt::isAwaited);
+    }
+
+    @Test
+    void keepsADelegateWhoseSlowProbesAreASmallPartOfTheTypicalLatency() {
+        raiseTypicalLatency();
+        simulation
+                .getNetwork()
+                .setInterceptor((_, _, _) -> Duration.ofMillis(125).toNanos());
+        startRound();
+        simulation.runFor(Duration.ofMillis(500));
+        List<HedgePolicy.Attempt> attempts = startRound();
+
+        simulation.runFor(Duration.ofSeconds(1));
+
+        assertThat(attempts).allMatch(HedgePolicy.Attempt::isAwaited);
+    }
+
+    private void raiseTypicalLatency() {
         SimulatedProcess slow = simulation.addMachine("slow").startProcess();
         slow.getTransport()
                 .register(
@@ -70,12 +95,6 @@ class DelegateHedgeRuleTest {
         startRound(List.of("slow"));
         simulation.runFor(Duration.ofSeconds(2));
         assertThat(Duration.ofNanos(policy.getTypicalNanos())).isGreaterThan(Duration.ofMillis(900));
-        DELEGATE_NODE_IDS.forEach(simulation.getNetwork()::isolateNode);
-        List<HedgePolicy.Attempt> attempts = startRound();
-
-        simulation.runFor(Duration.ofMillis(400));
-
-        assertThat(attempts).noneMatch(HedgePolicy.Attempt::isAwaited);
     }
 
     @Test
