@@ -50,6 +50,7 @@ final class WarmUp implements AutoCloseable {
     private final List<Node> nodes = new ArrayList<>();
     private final CompletableFuture<Long> result = new CompletableFuture<>();
     private final CompletableFuture<Boolean> endOfWork = new CompletableFuture<>();
+    private volatile boolean isClosed;
 
     private WarmUp(Path directory, boolean isSecure, WarmUpSize size) {
         this.directory = directory;
@@ -88,6 +89,7 @@ final class WarmUp implements AutoCloseable {
     /** Abandons the remaining work. */
     @Override
     public void close() {
+        isClosed = true;
         endOfWork.complete(false);
         result.join();
     }
@@ -119,7 +121,15 @@ final class WarmUp implements AutoCloseable {
         // Otherwise dozens of threads that run slow code take the cores from the compilers that they wait for.
         ThreadPriority.minimizePriority();
         Executor threads = task -> Thread.ofPlatform().name("warm-up").daemon().start(task);
-        CompletableFuture<?> evaluator = CompletableFuture.runAsync(() -> Evaluator.warmUp(endOfWork::isDone), threads);
+        // The evaluator's loops are many times slower until they are compiled, so its part outlasts the timeout. On one
+        // core it also runs first, since the compiler would otherwise reach those loops last.
+        CompletableFuture<?> evaluator = CompletableFuture.runAsync(() -> Evaluator.warmUp(() -> isClosed), threads);
+        if (Runtime.getRuntime().availableProcessors() == 1) {
+            CompletableFuture.anyOf(evaluator, endOfWork).join();
+        }
+        if (endOfWork.isDone()) {
+            return 0;
+        }
         try (OrthantClient client = startCluster()) {
             WarmUpTraffic traffic = new WarmUpTraffic(client, size, threads, endOfWork::isDone);
             var _ = CompletableFuture.runAsync(() -> traffic.sendRequests(NODE_COUNT, roundCount), threads)
