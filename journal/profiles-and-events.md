@@ -17,7 +17,7 @@ but a user in two files would get either value.
 | Send each block's increments as it is read | A bad row or an overflow would leave a part loaded, and the check for existing tags needs all names first |
 | Sum in the command line | The HTTP API and both clients would lack it |
 | Stage increments in the ranges | Staging may repeat a batch, which is harmless only for adds and puts |
-| **Sum on the node, by hash aggregation with 32 partitions per level** | Bounded heap, nothing written before the end of the input, and equal inputs give equal batches |
+| **Sum on the node, in up to 32 partitions per level** | Bounded heap, nothing written before the end of the input, and equal inputs give equal batches |
 
 Without a mode, sums go through a replace that first finds its tags empty, under their lock. So two concurrent imports cannot both pass the check, and a failed one leaves nothing.
 The node answers only after it has written all sums. The clients' usual wait for a response, 2 and 6 minutes, would have limited the input, so it is longer for these imports.
@@ -47,6 +47,46 @@ Three nodes ran on one machine whose cores were about four times oversubscribed,
 | CPU time of the plain parser, 6 million rows, best of 5, in three alternating runs | Pairs: 171 to 191 ns per row before, 181 to 193 after. A tag column: 181 to 215, and 183 to 208 |
 | 121 spellings of two small files, as spreadsheets and people save them | None misread. Currency signs, thousands separators and dates outside ISO 8601 are refused with line and value |
 
-## Left as it is
+## Summing in parallel
 
-`--tag-columns` without `--upsert` or `--replace` still adds, since tables with one row per value rely on that. So a file of changed rows without the option leaves users in their old tags too.
+Blocks were parsed by four threads, but one thread put every pair into a hash map, spilled it, and did so again for each level: 37 s of a profile of two imports that took 58 s.
+Its maps saved nothing, since 98% of the pairs of daily tags are distinct. Now that thread only distributes the sorted pairs, and the partitions are sorted and summed three at a time.
+An input with few distinct pairs now writes more to the temporary files, since only each block is summed beforehand. A check of the minutes also spares most timestamps the pattern for midnight.
+
+One node with 2 GiB on 8 reserved cores of a busy machine, 2 million users, 8 million rows per Parquet file, and `orthant import` with a cold JVM. Each audience equalled DuckDB's 24,806.
+
+| Seconds, in alternating runs | Orders, `--sum` | Views, `--count-rows` | Profiles, `--upsert`, unchanged |
+|---|---|---|---|
+| Hash maps on one thread | 33.8, 27.8, 28.7 | 37.6, 34.1, 34.3 | 7.7, 7.7, 7.2 |
+| **Sorted partitions** | 16.3, 13.3, 14.1 | 14.4, 11.6, 10.9 | 9.6, 6.8, 6.7 |
+
+The pattern of a timestamp is now a third of the parsers' time. Profiles still have one batch in flight, since a user's last row decides.
+
+## Many tags
+
+The names of one atomic import had to fit one record of each range, about 40,000 tags, which 450 sections over 90 days exceed.
+
+| Option | Verdict |
+|---|---|
+| Target the template's prefix | Would empty the days that the input lacks. It is what `--replace-prefix` does |
+| A larger record | Every range holds it, and the switch blocks its updates |
+| **Parts of 1 MiB of names, one after another** | Bad input still loads nothing, since all is summed first and all parts are checked for members. A failure between parts needs a repetition with `--replace` |
+
+A million rows with 125,955 tags loaded into three nodes in 26 s, and their values added up to the number of rows.
+
+My first version gave every part the import's producer and sequence. A request commits once, so the later parts were skipped as duplicates, without an error. The test caught it; they now have no producer.
+
+## Changed rows without a mode
+
+`--tag-columns` without `--upsert` or `--replace` left a user who had moved in both countries.
+
+| Option | Verdict |
+|---|---|
+| Upsert by default | Silently loses values of tables with one row per value, and of jobs that accumulate days |
+| Refuse only rows that conflict | Exact, but the ranges would have to compare the whole input before the first write |
+| Refuse in the node | The clients' own retry of a partial first load would be refused |
+| **The command refuses if the column has members, and none has two tags** | One count. Columns that already have several tags per user load as before. It also refuses a repetition and a file of only new users, which then need an option |
+
+The API and the clients still add, as `mode=add` says.
+
+A second run of 144 spellings found one misread: `#DIV/0!` in a column of amounts was skipped like a missing value, which gave a smaller sum. It is now refused.

@@ -29,3 +29,18 @@ The array applies only where no row has two labels, and only if the row count ma
 
 The lookup tests each tag of one range, as [the storage design](sparse-storage-format.md) proposed; its time in the product was not measured.
 An operand is evaluated on the user's position, and then the row's bit is tested, since several string IDs can share a position.
+
+## The index
+
+The console divided two separate breakdowns, which could see different versions, and only for the 12 largest tags. The base is now a second pass over the versions that the audience has pinned.
+Sorting by index turns off the pruning of small tags, since any tag can have the highest index. A default for `min_count` would hide the tags of one user that then lead, but also silently omit rows, so there is none.
+
+## GET and CSV
+
+A GET has the fields of the POST, so there is one parser and one list of names. A list repeats its name, because expressions and tags may contain any separator. For the same reason a dimension
+needed a text form; `prefix*` is no valid expression by itself, so it cannot be mistaken for one. Tokens are not accepted in the URL.
+
+## Checks
+
+The simulator's model checked vectors of counts against one state per cell. A sum is the same with weights, so all numbers of a report are checked together. An extreme is two claims: no user lies beyond it, and one may have had it.
+Both planted bugs, the extremes of empty ranges and a base from a second read, failed seed 2.

@@ -26,7 +26,18 @@ The skip list of names keeps its order. A range scans the same stretch, extended
 **Dates as spreadsheets write them.** `d:1/1/2027 TO d:1/31/2027` selected `d:1/9/2026`. Reordering the numbers would need to know whether the day or the month is first, so bounds that differ in a date
 with its year last are refused.
 
-**Still open.** `ios:15 TO ios:17` omits `ios:17.1`, as it would an amount. `spend:1,500` counts as 1.5, since a name does not say which its comma is.
+**Still open.** `ios:15 TO ios:17` omits `ios:17.1`, as it would an amount.
+
+**Thousands separators.** `spend:1,500` counted as 1.5, so `spend:1 TO spend:10` had it and `spend:1000 TO spend:2000` did not.
+
+| Option | Verdict |
+|---|---|
+| Select no name with such a comma | Still missing from the range where it belongs |
+| Remove the separators in an import | Renames released tags, and would join the list `101,102` |
+| Refuse such cells | Labels such as `income:50,000` could not be loaded at all |
+| **Read a comma before three digits as thousands, as an import already does for `25,000`** | A German `1,500` for 1.5 is now the misread one; it needs three decimal places, which amounts lack |
+
+Such a name sorts by its first group, so a range that reaches 1,000 scans from 1 on, and compares each name without its separators. Ranges of dates scan what they did.
 
 **Old logs.** A save holds its expression as text, and a log entry does not name its format. A new variant of the operation would have doubled every `instanceof Save`. So a new save
 whose meaning differs between the two readings starts with a control character, and text without it is read as before.

@@ -66,7 +66,20 @@ An ID that one increment repeats gets the sum, which keeps the IDs a set and a c
 | **Skip the pair, and list it in the reply** | A retry must get the same list |
 
 The design kept the first 100 pairs for a retry. That would store user IDs which a deletion does not reach, and truncate the list. `OverflowRecords` keeps the ranks of the pairs
-within the request instead, and the retry supplies the IDs. Ranks do not fit a request that a split has cut differently, so that retry reports no overflow; the values are still right.
+within the request instead, and the retry supplies the IDs.
+
+At first each range resolved its ranks, and a duplicate that a split had cut differently got an empty list. Ranks per chunk would fit any cut, but a chunk's number identifies a user with a string ID.
+Now a reply has the ranks and the interval in which they were counted, and the entry node, which has the whole request, resolves them. A later overflow replaces its producer's record, so one producer cannot evict the others.
+
+A Kafka consumer that crashed after the response never sent that request again, since the offsets had moved.
+
+| Option | Verdict |
+|---|---|
+| Write the dead letter first | Nothing is known before the response, and another machine may take over |
+| Store the pairs in the range | User IDs and tag names that deletions and drops would have to reach |
+| Read the records again and rebuild the request | Names the record, but the request depends on which ranges had which offsets. Not built |
+| **A marker in the table of streams, which the consumer deletes after its report** | No new API or format, and splits and backups carry it. After a crash it names only the request's offsets, and may repeat a report |
+
 A batch with increments ends its run of applied entries, since its reply needs the result.
 
 ## Updates during a replace
