@@ -9,6 +9,7 @@ import io.orthant.bitmap.storage.RangeVersion;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.SortedMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -82,7 +83,7 @@ final class StoredColumn extends StoredBitsets {
     }
 
     /** Readers keep the earlier arrays. */
-    private void mergeSharedRows(TreeMap<Integer, Long> codeSetsByRow) {
+    private void mergeSharedRows(SortedMap<Integer, Long> codeSetsByRow) {
         int[] rows = new int[sharedRows.length + codeSetsByRow.size()];
         long[] codeSets = new long[rows.length];
         int count = 0;
