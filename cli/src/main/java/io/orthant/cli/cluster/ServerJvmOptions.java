@@ -23,6 +23,8 @@ public final class ServerJvmOptions {
     private static final long MIN_LARGE_HEAP_BYTES = 1L << 30;
     private static final String MINIMAL_HEAP_PREFIX = "minimal-heap ";
     private static final long MIN_SMALL_HEAP_BYTES = 256L << 20;
+    private static final String SINGLE_CORE_PREFIX = "single-core ";
+    private static final Pattern CORE_COUNT_OPTION = Pattern.compile("-XX:ActiveProcessorCount=(\\d{1,9})");
 
     /**
      * ZGC starts a collection just in time for the recent allocation rate. With the whole heap as its target, the start of
@@ -82,6 +84,7 @@ public final class ServerJvmOptions {
         Stream<String> softLimit = usesG1
                 ? Stream.empty()
                 : Stream.of("-XX:SoftMaxHeapSize=" + (long) (SOFT_HEAP_SHARE * (double) heapBytes));
+        boolean hasSingleCore = findCoreCount(userOptions) == 1;
         try (InputStream file =
                 Objects.requireNonNull(ServerJvmOptions.class.getResourceAsStream("/server-jvm.options"))) {
             Stream<String> fileOptions = new String(file.readAllBytes(), UTF_8)
@@ -90,12 +93,22 @@ public final class ServerJvmOptions {
                     .map(line -> usesG1 && heapBytes < MIN_SMALL_HEAP_BYTES
                             ? line.replaceFirst("^" + MINIMAL_HEAP_PREFIX, "")
                             : line)
+                    .map(line -> hasSingleCore ? line.replaceFirst("^" + SINGLE_CORE_PREFIX, "") : line)
                     .filter(line -> line.startsWith("-"))
                     .filter(line -> userCollectors.isEmpty()
                             || !COLLECTOR_OPTION.matcher(line).matches());
             return Stream.concat(Stream.concat(softLimit, hardLimit), fileOptions)
                     .toList();
         }
+    }
+
+    private static int findCoreCount(List<String> userOptions) {
+        return userOptions.reversed().stream()
+                .map(CORE_COUNT_OPTION::matcher)
+                .filter(Matcher::matches)
+                .map(option -> Integer.parseInt(option.group(1)))
+                .findFirst()
+                .orElse(Runtime.getRuntime().availableProcessors());
     }
 
     private static synchronized long getHeapBytes(List<String> userOptions) throws IOException {

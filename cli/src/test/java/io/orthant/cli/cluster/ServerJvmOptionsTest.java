@@ -102,6 +102,15 @@ class ServerJvmOptionsTest {
                 .doesNotContain("cold gc count");
     }
 
+    @ParameterizedTest
+    @CsvSource({"2, 1, true", "1, 2, false"})
+    void limitsInliningOnlyOnOneCore(int overriddenCoreCount, int coreCount, boolean expectsLimit) throws IOException {
+        List<String> options = ServerJvmOptions.selectOptions(
+                List.of("-XX:ActiveProcessorCount=" + overriddenCoreCount, "-XX:ActiveProcessorCount=" + coreCount));
+
+        assertThat(options.contains("-XX:FreqInlineSize=80")).isEqualTo(expectsLimit);
+    }
+
     /** The JVM ignores the option where the C library cannot trim, so its log is the evidence. */
     @ParameterizedTest
     @ValueSource(strings = {"-Xmx512m", "-Xmx1g"})

@@ -46,10 +46,10 @@ class WarmUpTest {
 
     @Test
     void endsAtItsTimeout() throws IOException {
-        WarmUp warmUp = WarmUp.start(directory, false, Duration.ofSeconds(3), WarmUpSize.LARGE, 1_000_000);
-
-        assertThat(warmUp.getResult()).succeedsWithin(Duration.ofMinutes(1));
-        assertThat(directory).isEmptyDirectory();
+        try (WarmUp warmUp = WarmUp.start(directory, false, Duration.ofSeconds(3), WarmUpSize.LARGE, 1_000_000)) {
+            assertThat(warmUp.getResult()).succeedsWithin(Duration.ofMinutes(1));
+            assertThat(directory).isEmptyDirectory();
+        }
     }
 
     @Test
