@@ -16,11 +16,20 @@ final class LogFileWriter {
     /** A larger batch, such as the images of all replicas at a start, is encoded twice: for its checksum, and in parts for the file. */
     private static final int MAX_BUFFERED_BYTES = 16 << 20;
 
+    /** A larger buffer comes from the system, with a page fault for every 4 KiB each time that it grows. So a load keeps its buffer. */
+    private static final int MAX_POOLED_BYTES = 1 << 20;
+
+    /** This many smaller batches in a row end a load. */
+    private static final int MAX_SMALL_BATCH_COUNT = 16;
+
     private final Disk disk;
     private final RecordCodec codec;
     private final EndMarker endMarker;
     private Disk.@Nullable OutputFile file;
     private long fileNumber;
+    private @Nullable ByteBuf keptBuffer;
+    private int lastBufferedBytes;
+    private long smallBatchCount;
 
     LogFileWriter(Disk disk, RecordCodec codec) {
         this.disk = disk;
@@ -32,7 +41,8 @@ final class LogFileWriter {
     int writeBatch(long targetFileNumber, long salt, long sequence, long oldestNeededFile, List<Record> records)
             throws IOException {
         Disk.OutputFile output = openFile(targetFileNumber);
-        ByteBuf buffer = ByteBufAllocator.DEFAULT.directBuffer();
+        ByteBuf buffer = keptBuffer != null ? keptBuffer : ByteBufAllocator.DEFAULT.directBuffer(lastBufferedBytes);
+        keptBuffer = null;
         try {
             buffer.writeZero(LogFormat.HEADER_BYTES);
             CRC32C checksum = new CRC32C();
@@ -62,12 +72,22 @@ final class LogFileWriter {
                 encodeRecord(logRecord, buffer);
             }
             buffer.writeZero((int) (LogFormat.align(bodyLength) - bodyLength));
+            int bufferedBytes = buffer.writerIndex();
             drainBuffer(buffer, output);
             output.sync();
             endMarker.writeSequence(sequence);
+            keepIfLarge(buffer, bufferedBytes);
             return LogFormat.HEADER_BYTES + (int) LogFormat.align(bodyLength);
         } finally {
             buffer.release();
+        }
+    }
+
+    private void keepIfLarge(ByteBuf buffer, int bufferedBytes) {
+        lastBufferedBytes = Math.min(bufferedBytes, MAX_POOLED_BYTES);
+        smallBatchCount = bufferedBytes > MAX_POOLED_BYTES ? 0 : smallBatchCount + 1;
+        if (buffer.capacity() > MAX_POOLED_BYTES && smallBatchCount < MAX_SMALL_BATCH_COUNT) {
+            keptBuffer = buffer.retain();
         }
     }
 
