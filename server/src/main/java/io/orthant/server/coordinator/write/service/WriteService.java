@@ -61,6 +61,7 @@ public final class WriteService {
     private final WriteBudget budget;
     private final PendingTagRecords pendingRecords;
     private final TagLockQueue tagLocks;
+    private final ProposalTimer proposalTimer;
     private final Counter expiredCounter;
     private final DuplicateFilter duplicates = new DuplicateFilter();
     private final PendingUpdates pendingUpdates = new PendingUpdates();
@@ -83,6 +84,7 @@ public final class WriteService {
         expiredCounter = Counter.builder("orthant.write.expired.frames")
                 .description("Frames that arrived after the deadlines of all their writes, and were dropped")
                 .register(environment.metrics());
+        proposalTimer = new ProposalTimer(loop);
         tagLocks = new TagLockQueue(loop, pendingRecords);
     }
 
@@ -114,12 +116,19 @@ public final class WriteService {
             expiredCounter.increment();
             return;
         }
+        if (frame.proposals().isEmpty()) {
+            return;
+        }
         FrameReplies replies = new FrameReplies(senderNodeId, frame.proposals().size());
-        for (Proposal proposal : frame.proposals()) {
-            if (!isWellFormed(senderNodeId, proposal.write())) {
-                continue;
-            }
-            openAttemptIds.add(proposal.attemptId());
+        List<Proposal> proposals = new ArrayList<>(frame.proposals());
+        proposals.removeIf(proposal -> !isWellFormed(senderNodeId, proposal.write()));
+        boolean overlaps = !openAttemptIds.isEmpty();
+        proposals.forEach(proposal -> openAttemptIds.add(proposal.attemptId()));
+        proposalTimer.submitFrame(proposals, overlaps, () -> startProposals(proposals, replies));
+    }
+
+    private void startProposals(List<Proposal> proposals, FrameReplies replies) {
+        for (Proposal proposal : proposals) {
             if (proposal.relay() == null) {
                 proposeWrite(proposal.attemptId(), proposal.write(), replies);
             } else {
