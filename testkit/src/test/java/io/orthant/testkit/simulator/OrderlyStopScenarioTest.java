@@ -7,6 +7,7 @@ import io.orthant.raft.Member;
 import io.orthant.server.placement.cluster.PlacementMessages.MoveDirective;
 import io.orthant.server.replica.ReplicaLogs;
 import io.orthant.server.replica.protocol.ReplicaMessages.SnapshotOffer;
+import io.orthant.server.replica.protocol.ReplicaMessages.StopNotice;
 import io.orthant.server.simulated.SimulatedNetwork.Interceptor;
 import java.time.Duration;
 import java.util.List;
@@ -143,6 +144,27 @@ class OrderlyStopScenarioTest {
         } else {
             scenario.runForMillis(ABSENCE_MILLIS);
         }
+
+        rebootOrderly("n2");
+
+        assertRangesServe();
+        scenario.healAndCheck();
+    }
+
+    /** The notice of the first process arrives after the second has started. */
+    @Test
+    void delayedStopNoticeDoesNotHideAFurtherCrash() {
+        long delayNanos = Duration.ofSeconds(9).toNanos();
+        scenario.simulation.getNetwork().setInterceptor((_, _, message) -> switch (message) {
+            case MoveDirective _ -> Interceptor.DROP;
+            case StopNotice _ -> delayNanos;
+            default -> 0;
+        });
+        stopOrderly(absentNode);
+        absentNode.start();
+        scenario.runForMillis(12_000);
+        dropMessages(MoveDirective.class);
+        killThirdVoter(0);
 
         rebootOrderly("n2");
 

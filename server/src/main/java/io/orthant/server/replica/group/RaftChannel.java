@@ -18,6 +18,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -55,8 +56,13 @@ public final class RaftChannel {
         long receivedNanos = startNanos;
         long sentNanos = startNanos - REPLY_PERIOD_NANOS;
 
-        /** The peer's latest known process has begun an orderly stop. */
-        boolean hasAnnouncedStop;
+        /** The process that sent the last frame. */
+        @Nullable
+        Long runId;
+
+        /** The process that last announced an orderly stop. Its notice may arrive after the frames of its successor. */
+        @Nullable
+        Long stoppingRunId;
 
         int wakeUpNumber = firstWakeUpNumber;
         int receivedWakeUpNumber;
@@ -111,14 +117,15 @@ public final class RaftChannel {
         return !store.getWitnesses().hasEcho(nodeId) || getSilenceNanos(nodeId) >= MAX_SILENCE_NANOS;
     }
 
-    public void recordStopNotice(String nodeId) {
+    public void recordStopNotice(String nodeId, long runId) {
         Peer peer = peers.computeIfAbsent(nodeId, Peer::new);
-        peer.hasAnnouncedStop = true;
+        peer.stoppingRunId = runId;
         peer.receivedNanos = loop.getNanoTime();
     }
 
     public boolean hasAnnouncedStop(String nodeId) {
-        return peers.computeIfAbsent(nodeId, Peer::new).hasAnnouncedStop;
+        Peer peer = peers.computeIfAbsent(nodeId, Peer::new);
+        return peer.stoppingRunId != null && (peer.runId == null || peer.runId.equals(peer.stoppingRunId));
     }
 
     public void setDegraded(boolean isDegraded) {
@@ -211,8 +218,9 @@ public final class RaftChannel {
         }
         store.getWitnesses().recordReport(senderNodeId, report);
         peer.receivedNanos = loop.getNanoTime();
-        // Only a process that has just started requests a reply.
-        peer.hasAnnouncedStop &= !report.requestsReply();
+        if (report.position() != null) {
+            peer.runId = report.position().runId();
+        }
         if (report.requestsReply() || peer.receivedNanos - peer.sentNanos > REPLY_PERIOD_NANOS) {
             sendFrame(peer);
         }

@@ -141,8 +141,8 @@ public final class ReplicaMessages {
 
     public record ReachabilityReply(String nodeId) {}
 
-    /** The sender has begun an orderly stop. */
-    public record StopNotice() {}
+    /** The sender's process, which has {@code runId}, has begun an orderly stop. */
+    public record StopNotice(long runId) {}
 
     /** Shows that its sender ran after the stop began, which a frame does not, since it may have been delayed. */
     public record StopAcknowledgement() {}

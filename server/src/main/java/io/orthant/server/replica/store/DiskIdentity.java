@@ -79,7 +79,7 @@ public final class DiskIdentity {
         return isStoreNew;
     }
 
-    long getRunId() {
+    public long getRunId() {
         return runId;
     }
 

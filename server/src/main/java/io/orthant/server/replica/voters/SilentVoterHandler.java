@@ -54,7 +54,7 @@ public final class SilentVoterHandler {
         nextTransferNanos = loop.getNanoTime();
         host.registerHandler(ReachabilityQuery.class, this::handleQuery);
         host.registerHandler(ReachabilityReply.class, this::handleReply);
-        host.registerHandler(StopNotice.class, (nodeId, _) -> handleStopNotice(nodeId));
+        host.registerHandler(StopNotice.class, this::handleStopNotice);
         host.registerHandler(StopAcknowledgement.class, (nodeId, _) -> handleStopAcknowledgement(nodeId));
         host.repeatTask(ReplicaTicks.TICKS_PER_SECOND, this::queryLinks);
     }
@@ -89,8 +89,8 @@ public final class SilentVoterHandler {
         }
     }
 
-    private void handleStopNotice(String senderNodeId) {
-        host.getChannel().recordStopNotice(senderNodeId);
+    private void handleStopNotice(String senderNodeId, StopNotice notice) {
+        host.getChannel().recordStopNotice(senderNodeId, notice.runId());
         host.getTransport().send(senderNodeId, Transport.Lane.INTERACTIVE, new StopAcknowledgement());
     }
 
@@ -110,7 +110,11 @@ public final class SilentVoterHandler {
         Set<String> absentNodeIds = new TreeSet<>();
         boolean isComplete = true;
         for (String nodeId : unansweredNodeIds) {
-            host.getTransport().send(nodeId, Transport.Lane.INTERACTIVE, new StopNotice());
+            host.getTransport()
+                    .send(
+                            nodeId,
+                            Transport.Lane.INTERACTIVE,
+                            new StopNotice(host.getStore().getDiskIdentity().getRunId()));
             long silenceNanos = channel.getSilenceNanos(nodeId);
             if (channel.hasAnnouncedStop(nodeId) && silenceNanos < RESTART_NANOS) {
                 isComplete &= silenceNanos >= ANSWER_NANOS;
