@@ -10,6 +10,7 @@ import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.ServerChannelRecvByteBufAllocator;
 import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpServerCodec;
 import io.netty.handler.ssl.SslContext;
@@ -63,6 +64,9 @@ public final class HttpServer implements AutoCloseable {
 
     /** The threads only move bytes and parse small bodies, so a few serve any number of evaluating cores. */
     private static final int MAX_THREAD_COUNT = 4;
+
+    /** With Netty's default of 16, a new connection waited 15 s behind those that an overloading client had opened. */
+    private static final int MAX_ACCEPTS_PER_BATCH = 512;
 
     private final EventLoopGroup threads;
     private final Channel listener;
@@ -150,6 +154,9 @@ public final class HttpServer implements AutoCloseable {
                 .group(threads)
                 .channel(Sockets.SERVER_CHANNEL)
                 .option(ChannelOption.SO_REUSEADDR, true)
+                .option(
+                        ChannelOption.RECVBUF_ALLOCATOR,
+                        new ServerChannelRecvByteBufAllocator().maxMessagesPerRead(MAX_ACCEPTS_PER_BATCH))
                 .childHandler(new ConnectionInitializer(tls, dispatcher, memory, metrics))
                 .bind(address)
                 .awaitUninterruptibly();

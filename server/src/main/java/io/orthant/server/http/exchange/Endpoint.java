@@ -33,7 +33,7 @@ public record Endpoint(
 
         /**
          * Throws {@code overloaded} if a large {@code body}, which has waited {@code waitedNanos} for a worker, is not worth parsing. It is called
-         * before the body arrives too, with an empty one.
+         * before the body is read too, with an empty one and the wait in its socket.
          */
         default void checkCapacity(ByteBuf body, long waitedNanos) {}
     }

@@ -130,7 +130,7 @@ public final class EndpointRouter {
                         endpoint.getName() + " takes its parameters in the JSON body, not in the query string");
             }
             if (HttpUtil.getContentLength(head, 0L) > Request.SMALL_REQUEST_BYTES) {
-                endpoint.handler().checkCapacity(Unpooled.EMPTY_BUFFER, 0);
+                endpoint.handler().checkCapacity(Unpooled.EMPTY_BUFFER, request.estimateSocketDelay());
             }
         } else if (endpoint.input() != Endpoint.Input.NONE) {
             request.setParameters(Parameters.parseQuery(decodeQuery(uri), endpoint.fields()));

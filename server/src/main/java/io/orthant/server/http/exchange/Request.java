@@ -159,6 +159,11 @@ public final class Request {
         };
     }
 
+    /** Only the connection's thread may call it, while it reads the head. */
+    long estimateSocketDelay() {
+        return SocketDelay.estimateNanos(loop);
+    }
+
     public long getElapsedNanos() {
         return System.nanoTime() - startNanos;
     }
