@@ -36,6 +36,7 @@ final class RangeTask extends EvaluationTask {
     private final WorkerLoad load;
     private final FrameWork firstWork;
     private final LocalReplica replica;
+    private final long rangeId;
     private final IdInterval interval;
     private final List<FrameWork.Slot> slots = new ArrayList<>(2);
     private final Map<FrameWork.Slot, Evaluation> evaluations = new HashMap<>();
@@ -64,6 +65,7 @@ final class RangeTask extends EvaluationTask {
         this.replica = replica;
         firstWork = slot.work();
         this.view = view;
+        rangeId = view.descriptor().getRangeId();
         this.interval = interval;
         slots.add(slot);
         jobCount = slot.work().getJobCount();
@@ -177,7 +179,7 @@ final class RangeTask extends EvaluationTask {
     private void startEvaluations(Map<FrameWork.Slot, CompiledJobs> liveJobs, ReadView leasedView, long[] counts) {
         load.simulatePass(counts.length);
         long elapsedNanos = earlierSliceNanos + load.getNanoTime() - sliceStartNanos;
-        load.recordPass(elapsedNanos, counts.length);
+        load.recordPass(rangeId, elapsedNanos, counts.length);
         long costPerPlanNanos = elapsedNanos / load.getWorkerCount() / Math.max(1, counts.length);
         int countOffset = 0;
         for (Map.Entry<FrameWork.Slot, CompiledJobs> entry : liveJobs.entrySet()) {
@@ -223,7 +225,7 @@ final class RangeTask extends EvaluationTask {
     private long getMaxJobCount() {
         int workerCount = load.getWorkerCount();
         long maxNanos = MAX_ESTIMATED_NANOS * Math.min(firstWork.getRangeCount(), workerCount) / workerCount;
-        return Math.min(Evaluator.MAX_SHARED_PLANS, maxNanos / load.getNanosPerPlan());
+        return Math.min(Evaluator.MAX_SHARED_PLANS, maxNanos / load.getNanosPerPlan(rangeId));
     }
 
     private boolean isFresh(ReadView leasedView) {

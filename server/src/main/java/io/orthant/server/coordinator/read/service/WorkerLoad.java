@@ -4,12 +4,14 @@ import io.micrometer.core.instrument.Counter;
 import io.orthant.server.runtime.Environment;
 import io.orthant.server.runtime.EventLoop;
 import io.orthant.server.runtime.Workers;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 
-/** Measures the time of a count on one range, which limits the size of a pass. */
+/** Measures the time of a count on each range, which limits the size of a pass. Any thread may call it. */
 final class WorkerLoad {
 
-    /** Several large tasks, so that one preempted task does not shrink the next ones. */
-    private static final int PLAN_SAMPLE_COUNT = 1_024;
+    /** A full pass, so that one preempted pass of a few plans does not shrink the next ones. */
+    private static final int PLAN_SAMPLE_COUNT = 256;
 
     private final EventLoop loop;
     private final Workers workers;
@@ -17,7 +19,8 @@ final class WorkerLoad {
     private final Counter planCounter;
     private final Counter maintainedCounter;
 
-    private volatile long nanosPerPlan = 1;
+    /** Ranges differ in their sizes and edits, and the last is often empty. An entry outlasts its replica, at about 80 bytes. */
+    private final Map<Long, Long> nanosPerPlanByRangeId = new ConcurrentHashMap<>();
 
     WorkerLoad(Environment environment) {
         loop = environment.loop();
@@ -43,17 +46,16 @@ final class WorkerLoad {
         maintainedCounter.increment(count);
     }
 
-    /** Any thread may call it; a race loses a sample. */
-    void recordPass(long nanos, int planCount) {
+    /** A race loses a sample. */
+    void recordPass(long rangeId, long nanos, int planCount) {
         passCounter.increment();
         planCounter.increment(planCount);
-        long previousNanos = nanosPerPlan;
-        nanosPerPlan =
-                Math.max(1, (previousNanos * PLAN_SAMPLE_COUNT + nanos) / (PLAN_SAMPLE_COUNT + Math.max(1, planCount)));
+        long sampleNanos = getNanosPerPlan(rangeId) * PLAN_SAMPLE_COUNT + nanos;
+        nanosPerPlanByRangeId.put(rangeId, Math.max(1, sampleNanos / (PLAN_SAMPLE_COUNT + Math.max(1, planCount))));
     }
 
-    /** Returns the moving average of the time of one plan on one range, which is positive. */
-    long getNanosPerPlan() {
-        return nanosPerPlan;
+    /** Returns the moving average of the time of one plan on a range, which is positive. */
+    long getNanosPerPlan(long rangeId) {
+        return nanosPerPlanByRangeId.getOrDefault(rangeId, 1L);
     }
 }
