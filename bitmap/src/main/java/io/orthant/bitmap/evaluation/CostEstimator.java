@@ -14,6 +14,14 @@ record CostEstimator(RangeVersion version) {
 
     private static final int MAX_SAMPLED_MATCHERS = 4;
 
+    /** A list that is denser becomes a bitset. */
+    private static final int MAX_LIST_ROWS_PER_TILE = 2_048;
+
+    /** Returns an upper bound of what one named tag adds to {@link #estimateTerm}. */
+    long getMaxTagCost() {
+        return (Costs.COLD_LOAD + (long) version.getTileCount() * MAX_LIST_ROWS_PER_TILE * Costs.VALUE) * 3 / 2;
+    }
+
     long estimateTerm(Term term) {
         long cost = version.getTileCount() * Costs.SCRATCH_TILE;
         switch (term) {

@@ -34,6 +34,7 @@ public final class Plan implements Selector {
 
     private final boolean readsKnownUsers;
     private final int partCount;
+    private final boolean hasUnboundedPart;
     private volatile @Nullable ResolvedPlan resolved;
 
     private Plan(Expression expression, Function<String, TagKey> keyProvider) {
@@ -41,6 +42,7 @@ public final class Plan implements Selector {
         root = compiler.compileIntersection(expression);
         readsKnownUsers = compiler.readsKnownUsers;
         partCount = compiler.partCount;
+        hasUnboundedPart = compiler.hasUnboundedPart;
     }
 
     public static Plan compile(Expression expression) {
@@ -65,6 +67,11 @@ public final class Plan implements Selector {
     /** Returns about the CPU time of a count on {@code version} without shared work, from a sample of its tags. It loads no cold tag. */
     public long estimateCostNanos(RangeVersion version) {
         return new CostEstimator(version).estimateTerm(root);
+    }
+
+    /** Returns whether so few tags are cheaper than {@code maxNanos} on {@code version}, whatever they hold. It looks at none of them. */
+    public boolean isSurelyCheaperThan(long maxNanos, RangeVersion version) {
+        return !hasUnboundedPart && partCount * new CostEstimator(version).getMaxTagCost() < maxNanos;
     }
 
     @Override

@@ -21,6 +21,9 @@ final class TermCompiler {
     /** The tags, matchers and terms so far. */
     int partCount;
 
+    /** Whether a part may cost more than one tag, as a matcher or a condition does. */
+    boolean hasUnboundedPart;
+
     private final Function<String, TagKey> keyProvider;
 
     TermCompiler(Function<String, TagKey> keyProvider) {
@@ -84,6 +87,7 @@ final class TermCompiler {
             }
         }
         partCount += 1 + operands.size();
+        hasUnboundedPart |= !matchers.isEmpty();
         if (matchers.isEmpty() && threshold > tags.size() + subterms.size()) {
             return Term.EMPTY;
         }
@@ -134,6 +138,7 @@ final class TermCompiler {
         private void addCondition(Condition condition, boolean isExcluded) {
             (isExcluded ? excludedLeaves : includedLeaves).add(new Term.Leaf(condition));
             hasBoundedCondition |= !isExcluded && !condition.acceptsUntaggedRows();
+            hasUnboundedPart = true;
             partCount += 1 + condition.listTagTerms().size();
         }
     }

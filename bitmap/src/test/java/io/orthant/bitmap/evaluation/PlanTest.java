@@ -7,6 +7,7 @@ import io.orthant.bitmap.expression.ExpressionParser;
 import io.orthant.bitmap.ids.UpdateBatch.Kind;
 import io.orthant.bitmap.memory.NativeHeap;
 import io.orthant.bitmap.storage.RangeStore;
+import io.orthant.bitmap.storage.RangeVersion;
 import io.orthant.bitmap.storage.Stores;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -86,6 +87,19 @@ class PlanTest {
                     .as(expression)
                     .isBetween(cost / 2, cost * 2);
         }
+    }
+
+    @Test
+    void boundsTheCostOfNamedTagsWithoutAnEstimate() {
+        addTags("list", 3, USER_COUNT / 70);
+        RangeVersion version = store.getVersion();
+        Plan plan = compile("AT_LEAST(2, list0, list1, list2)");
+
+        assertThat(plan.isSurelyCheaperThan(4_000_000, version)).isTrue();
+        assertThat(plan.isSurelyCheaperThan(plan.estimateCostNanos(version), version))
+                .isFalse();
+        assertThat(compile("ANY(list*)").isSurelyCheaperThan(Long.MAX_VALUE, version))
+                .isFalse();
     }
 
     private void addTags(String prefix, int tagCount, int memberCount) {

@@ -43,6 +43,11 @@ final class JobCosts {
                 ? NANOS_PER_TILE_PAIR * tileCount * compiled.job().getValueCount() / 2
                 : 0;
         for (Plan plan : compiled.plans()) {
+            // An estimate misses the CPU caches for each tag.
+            if (compiled.plans().size() == 1
+                    && plan.isSurelyCheaperThan(costClass.getMaxRangeNanos() - costNanos, version)) {
+                break;
+            }
             costNanos += plan.estimateCostNanos(version);
             if (costNanos > costClass.getMaxRangeNanos()) {
                 isDeferredByJob[jobIndex] = true;
