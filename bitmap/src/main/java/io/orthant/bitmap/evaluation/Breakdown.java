@@ -1,7 +1,6 @@
 package io.orthant.bitmap.evaluation;
 
 import io.orthant.bitmap.kernel.Bitsets;
-import io.orthant.bitmap.kernel.RowLists;
 import io.orthant.bitmap.storage.TagKey;
 import io.orthant.bitmap.storage.TagView;
 import java.lang.ref.Reference;
@@ -140,13 +139,13 @@ final class Breakdown {
         long count = 0;
         for (int tile = audience.fromTile; tile < audience.toTile; tile += batchTiles) {
             int endTile = Math.min(audience.toTile, tile + batchTiles);
-            long rows = workspace.allocateRows(tag.count < BATCH_ROWS ? tag.count : tag.countElements(tile, endTile));
+            int rowCount = tag.countElements(tile, endTile);
+            long rows = workspace.allocateRows(rowCount);
             if (tag.count >= BATCH_ROWS) {
                 tag.requestValues(workspace.prefetcher, tile, endTile);
                 workspace.prefetcher.loadExtents();
             }
-            int rowCount = tag.appendRows(rows, 0, tile, endTile);
-            count += RowLists.countMembers(rows, rowCount, audience.locateTile(0));
+            count += tag.countMembers(audience.locateTile(0), rows, tile, endTile);
             workspace.scratch.releaseTo(position);
             workspace.cost += rowCount * Costs.VALUE;
         }

@@ -43,8 +43,8 @@ final class Costs {
     /** Hashing the IDs of one tile. */
     static final long SAMPLE_TILE = 24_000;
 
-    /** Finding one member of a tile, and hashing its ID. */
-    static final long SAMPLE_ROW = 8;
+    /** Looking up the ID of one row, and hashing it. */
+    static final long SAMPLE_ROW = 3;
 
     /** Comparing the values of one tile of a tag, apart from reading them. */
     static final long VALUE_TILE = 1_000;
@@ -64,10 +64,13 @@ final class Costs {
     static final long SET_BIT = 3;
 
     /** Testing one row in a bitset, which usually misses the CPU caches. */
-    static final long BITSET_PROBE = 5;
+    static final long BITSET_PROBE = 12;
 
     /** Searching one row in a list or in runs. */
     static final long SEARCH = 10;
+
+    /** Likewise if that misses the CPU caches, as in a probe. */
+    static final long LIST_PROBE = 20;
 
     /** One step of a binary search in the CPU cache. */
     static final long SEARCH_STEP = 2;

@@ -13,7 +13,7 @@ import java.util.Arrays;
  */
 final class CounterNode extends GroupNode {
     /** Incrementing this many counters one by one costs as much as scattering a list and adding it as a bitset. */
-    private static final int MAX_INCREMENTS_PER_TILE = 96;
+    private static final int MAX_INCREMENTS_PER_TILE = 192;
 
     private final int threshold;
     private final int digitCount;
@@ -111,6 +111,13 @@ final class CounterNode extends GroupNode {
         long blocks = workspace.scratch.allocate(addends.length * stride);
         counters.resetTiles(initialValue, tileCount);
         workspace.cost += (long) tileCount * digitCount * Costs.SCRATCH_TILE;
+        // The lists come first, since an increment is fast only while few counters carry.
+        double selectivity = CandidateFilter.computeSelectivity(candidates, tileCount);
+        for (int tile = fromTile; tile < toTile && table.listCount > 0; tile++) {
+            long candidateBitset =
+                    selectivity > 0.5 ? 0 : candidates.bitsets() + (long) (tile - fromTile) * Bitsets.BYTES;
+            addLists(counters.skipTiles(tile - fromTile), tile, blocks, candidateBitset, selectivity);
+        }
         for (Operand bitset : bitsets) {
             int bitsetTileCount = bitset.countElements(fromTile, toTile);
             workspace.cost += estimateScanCost(bitset, bitsetTileCount);
@@ -133,38 +140,43 @@ final class CounterNode extends GroupNode {
                     tileCount);
         }
         flushAddends(counters, tileCount);
-        double selectivity = Math.min(1, candidates.count() / ((double) tileCount * Bitsets.BITS));
-        for (int tile = fromTile; tile < toTile && table.listCount > 0; tile++) {
-            long candidateBitset =
-                    selectivity > 0.5 ? 0 : candidates.bitsets() + (long) (tile - fromTile) * Bitsets.BYTES;
-            addLists(counters.skipTiles(tile - fromTile), tile, blocks, candidateBitset, selectivity);
-        }
     }
 
     /** @param candidates 0 if there are too many to be worth testing */
     private void addLists(BitCounters counters, int tile, long blocks, long candidates, double selectivity) {
         long valueCount = table.countValues(tile, tile + 1);
         long position = workspace.scratch.getPosition();
-        long members = candidates == 0 ? 0 : workspace.scratch.allocate(valueCount * Character.BYTES);
-        int memberCount = 0;
+        CandidateFilter filter =
+                candidates == 0 ? null : new CandidateFilter(workspace, table, tile, candidates, selectivity);
+        double maxLength = MAX_INCREMENTS_PER_TILE / (filter == null ? 1 : selectivity);
         for (int list = 0; list < table.listCount; list++) {
-            long values = table.getValues(list, tile);
             int length = table.getLength(list, tile);
-            if (length * (candidates == 0 ? 1 : selectivity) > MAX_INCREMENTS_PER_TILE && !table.isMergedList(list)) {
-                long block = blocks + addendCount * Workspace.computeStride(1);
-                Bitsets.fill(block, 0);
-                ValueLists.scatter(block, values, length);
-                addBitsets(counters, block, 1);
-            } else if (candidates == 0) {
-                counters.addValues(values, length);
+            if (length > maxLength && !table.isMergedList(list)) {
+                continue;
+            }
+            if (filter == null) {
+                counters.addValues(table.getValues(list, tile), length);
                 workspace.cost += length * Costs.VALUE;
             } else {
-                memberCount = ValueLists.appendMembers(members, memberCount, values, length, candidates);
+                filter.addList(list);
+            }
+        }
+        if (filter != null) {
+            filter.removeOtherValues();
+            counters.addValues(filter.values, filter.count);
+            workspace.cost += 2L * filter.count * Costs.VALUE;
+        }
+        for (int list = 0; list < table.listCount; list++) {
+            int length = table.getLength(list, tile);
+            if (length > maxLength && !table.isMergedList(list)) {
+                long block = blocks + addendCount * Workspace.computeStride(1);
+                Bitsets.fill(block, 0);
+                ValueLists.scatter(block, table.getValues(list, tile), length);
+                addBitsets(counters, block, 1);
             }
         }
         flushAddends(counters, 1);
-        counters.addValues(members, memberCount);
-        workspace.cost += (valueCount + 2L * memberCount) * Costs.VALUE;
+        workspace.cost += valueCount * Costs.VALUE;
         workspace.scratch.releaseTo(position);
     }
 

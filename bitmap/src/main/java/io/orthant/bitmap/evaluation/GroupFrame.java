@@ -116,7 +116,7 @@ final class GroupFrame extends Binder.Frame {
         }
         operands[count++] = operand;
         operandCount += operand.encoding == TagView.BITSET ? operand.count : 1;
-        byteCount += operand.isEnumerated() ? TileLists.computeMaxBytes(operand, pass.getTileCount()) : 0;
+        byteCount += operand.isEnumerated() ? OperandTable.computeMaxBytes(operand, pass.getTileCount()) : 0;
         return GroupNode.estimateScanCost(operand, operand.countElements(0, operand.tileCount));
     }
 

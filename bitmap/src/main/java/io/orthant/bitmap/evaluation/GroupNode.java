@@ -21,7 +21,7 @@ abstract class GroupNode extends Node {
 
     /** All that scans read of the operands. */
     @SuppressWarnings("NullAway.Init") // Preparing the scans sets it.
-    TileLists table;
+    OperandTable table;
 
     /** No operand may be empty in the pass. */
     GroupNode(Pass pass, Operand[] operands, int count, Node[] subterms) {
@@ -45,8 +45,9 @@ abstract class GroupNode extends Node {
             scanCost += estimateScanCost(operand, elementCount);
             probeCost += switch (operand.encoding) {
                 case TagView.BITSET -> operand.count * Costs.BITSET_PROBE;
-                case TagView.RUNS -> Math.min(Costs.SEARCH, CounterNode.countDigits(operand.count) * Costs.SEARCH_STEP);
-                default -> Costs.SEARCH;
+                case TagView.RUNS ->
+                    Math.min(Costs.LIST_PROBE, CounterNode.countDigits(operand.count) * Costs.SEARCH_STEP);
+                default -> Costs.LIST_PROBE;
             };
         }
         valueCount = enumeratedCount;
@@ -73,7 +74,7 @@ abstract class GroupNode extends Node {
 
     @Override
     void prepareOwnScans() {
-        table = new TileLists(pass, bitsets, enumerated, runs);
+        table = new OperandTable(pass, bitsets, enumerated, runs);
         for (Node subterm : subterms) {
             subterm.prepareScans();
         }

@@ -151,7 +151,7 @@ final class IntersectionNode extends Node {
             boolean startsStage = index == 0
                     || freeWidth == 0
                     || factors[index - 1].isExcluded
-                    || (node.usesCandidates && !node.isShared())
+                    || (!node.isShared() && node.gainsFromCandidates(rowCount / pass.getTileCount() / Bitsets.BITS))
                     || isProbingCheaper(index, rowCount * MIN_SHARE_OF_ESTIMATE);
             freeWidth = startsStage && index > 0 ? FusedPass.MAX_OPERANDS - 1 : freeWidth;
             // Uniting a wide factor first leaves room for the others, and saves a stage.

@@ -133,6 +133,11 @@ abstract class Node {
 
     abstract void prepareOwnScans();
 
+    /** Returns whether a scan should wait for candidates that are the share {@code selectivity} of the rows. */
+    boolean gainsFromCandidates(double selectivity) {
+        return usesCandidates;
+    }
+
     boolean canShareScans() {
         return true;
     }

@@ -2,6 +2,7 @@ package io.orthant.bitmap.evaluation;
 
 import io.orthant.bitmap.IdInterval;
 import io.orthant.bitmap.kernel.Bitsets;
+import io.orthant.bitmap.kernel.ListFilter;
 import io.orthant.bitmap.kernel.Memory;
 import io.orthant.bitmap.kernel.Prefetcher;
 import io.orthant.bitmap.kernel.RowLists;
@@ -141,6 +142,29 @@ final class Operand {
         int length = findEnd(toTile) - start;
         RowLists.copyRows(end, address + (long) start * Integer.BYTES, length);
         return rowCount + length;
+    }
+
+    /**
+     * Returns how many members of an enumerated operand are in {@code bitset}.
+     *
+     * @param buffer scratch memory for the rows of the tiles
+     */
+    int countMembers(long bitset, long buffer, int fromTile, int toTile) {
+        if (encoding != TagView.LIST || !ListFilter.isVectorized(count / tileCount)) {
+            return RowLists.countMembers(buffer, appendRows(buffer, 0, fromTile, toTile), bitset);
+        }
+        int memberCount = 0;
+        for (int tile = fromTile; tile < Math.min(toTile, tileCount); tile++) {
+            memberCount += filterValues(buffer, tile, bitset + (long) tile * Bitsets.BYTES);
+        }
+        return memberCount;
+    }
+
+    /** Writes those values of a list in {@code tile} that {@code tileBitset} has to {@code target}, and returns their count. */
+    int filterValues(long target, int tile, long tileBitset) {
+        int start = getListStart(tile);
+        return ListFilter.appendSortedMembers(
+                target, 0, values + (long) start * Character.BYTES, getListEnd(tile) - start, tileBitset);
     }
 
     /** Marks the members among {@code rows}; see {@link RowLists}. Of a count, it reads the lowest digit. */

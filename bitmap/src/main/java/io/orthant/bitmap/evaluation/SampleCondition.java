@@ -5,7 +5,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.orthant.bitmap.expression.Expression;
 import io.orthant.bitmap.kernel.Bitsets;
 import io.orthant.bitmap.kernel.Memory;
+import io.orthant.bitmap.kernel.RowLists;
 import io.orthant.bitmap.kernel.SampleFilter;
+import io.orthant.bitmap.kernel.ValueArrays;
 import io.orthant.bitmap.rows.RowDictionary;
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;
@@ -14,6 +16,9 @@ import java.util.List;
 
 /** The rows whose ID hashes into a sample. */
 record SampleCondition(SampleFilter filter, boolean isEmpty) implements Condition {
+    /** Their IDs then fit the L1 cache. */
+    private static final int BATCH_ROWS = 4096;
+
     static SampleCondition of(Expression.Sample sample) {
         try {
             ByteBuffer keys = ByteBuffer.wrap(
@@ -52,15 +57,13 @@ record SampleCondition(SampleFilter filter, boolean isEmpty) implements Conditio
 
             @Override
             public void filterTile(long bitset, int tile) {
-                long sparseCost = Bitsets.count(bitset) * Costs.SAMPLE_ROW;
                 if (isEmpty) {
                     Bitsets.fill(bitset, 0);
-                } else if (sparseCost > Costs.SAMPLE_TILE) {
-                    filterAllRows(workspace, dictionary, bitset, tile * Bitsets.BITS);
-                } else if (sparseCost > 0) {
-                    filterMembers(workspace, dictionary, bitset, tile * Bitsets.BITS);
                 }
-                workspace.cost += Costs.SCRATCH_TILE + Math.min(sparseCost, Costs.SAMPLE_TILE);
+                for (int offset = 0; offset < Bitsets.BITS && !isEmpty; offset += BATCH_ROWS) {
+                    filterBatch(workspace, dictionary, bitset + offset / Byte.SIZE, tile * Bitsets.BITS + offset);
+                }
+                workspace.cost += Costs.VALUE_TILE;
             }
 
             @Override
@@ -70,43 +73,26 @@ record SampleCondition(SampleFilter filter, boolean isEmpty) implements Conditio
         };
     }
 
-    private void filterAllRows(Workspace workspace, RowDictionary dictionary, long bitset, int firstRow) {
-        int[] lowHalves = workspace.sampleLowHalves;
-        int[] highHalves = workspace.sampleHighHalves;
-        for (int offset = 0; offset < Bitsets.BITS; offset += lowHalves.length) {
-            dictionary.readIds(firstRow + offset, lowHalves, highHalves);
-            filter.hashIds(lowHalves, highHalves, lowHalves.length);
-            for (int index = 0; index < lowHalves.length; index += Long.SIZE) {
-                long address = bitset + (offset + index) / Byte.SIZE;
-                Memory.putLong(address, Memory.getLong(address) & filter.selectHashes(lowHalves, index));
-            }
+    /** Lists the IDs of the set bits, hashes only those, and moves the results back to their bits. */
+    private void filterBatch(Workspace workspace, RowDictionary dictionary, long words, int firstRow) {
+        long position = workspace.scratch.getPosition();
+        long lowHalves = workspace.allocateRows(BATCH_ROWS);
+        long bits = workspace.scratch.allocate(BATCH_ROWS / Byte.SIZE);
+        boolean isConsecutive = dictionary.hasConsecutiveIds(firstRow / Bitsets.BITS);
+        long firstId = isConsecutive ? dictionary.getId(firstRow) : firstRow;
+        int count = RowLists.expandWords(lowHalves, words, BATCH_ROWS / Long.SIZE, (int) firstId);
+        long highHalves = isConsecutive ? 0 : workspace.allocateRows(count);
+        for (int index = 0; index < count && !isConsecutive; index++) {
+            long id = dictionary.getId(Memory.getInt(lowHalves, index));
+            Memory.putInt(lowHalves, index, (int) id);
+            Memory.putInt(highHalves, index, (int) (id >>> Integer.SIZE));
         }
-    }
-
-    private void filterMembers(Workspace workspace, RowDictionary dictionary, long bitset, int firstRow) {
-        int[] lowHalves = workspace.sampleLowHalves;
-        int[] highHalves = workspace.sampleHighHalves;
-        char[] offsets = workspace.sampleOffsets;
-        for (int offset = 0; offset < Bitsets.BITS; ) {
-            int count = 0;
-            for (; offset < Bitsets.BITS && count <= lowHalves.length - Long.SIZE; offset += Long.SIZE) {
-                for (long word = Memory.getLong(bitset + offset / Byte.SIZE); word != 0; word &= word - 1) {
-                    offsets[count++] = (char) (offset + Long.numberOfTrailingZeros(word));
-                }
-            }
-            for (int index = 0; index < count; index++) {
-                long id = dictionary.getId(firstRow + offsets[index]);
-                lowHalves[index] = (int) id;
-                highHalves[index] = (int) (id >>> Integer.SIZE);
-            }
-            filter.hashIds(lowHalves, highHalves, count);
-            for (int index = 0; index < count; index += Long.SIZE) {
-                long validBits = -1L >>> Math.max(0, index + Long.SIZE - count);
-                for (long word = ~filter.selectHashes(lowHalves, index) & validBits; word != 0; word &= word - 1) {
-                    Bitsets.clearBit(bitset, offsets[index + Long.numberOfTrailingZeros(word)]);
-                }
-            }
+        filter.selectIds(bits, lowHalves, highHalves, (int) (firstId >>> Integer.SIZE), count);
+        if (count > 0) {
+            ValueArrays.selectBits(words, BATCH_ROWS / Long.SIZE, bits);
         }
+        workspace.cost += isConsecutive ? count * Costs.SAMPLE_TILE / Bitsets.BITS : count * Costs.SAMPLE_ROW;
+        workspace.scratch.releaseTo(position);
     }
 
     private static int computeFirstHash(int bucket) {

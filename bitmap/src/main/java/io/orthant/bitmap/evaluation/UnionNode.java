@@ -3,6 +3,7 @@ package io.orthant.bitmap.evaluation;
 import io.orthant.bitmap.kernel.Bitsets;
 import io.orthant.bitmap.kernel.FusedPass;
 import io.orthant.bitmap.kernel.RowLists;
+import io.orthant.bitmap.kernel.ValueLists;
 
 /** A union. A scan streams its bitsets, and scatters everything else into one block of scratch memory. */
 final class UnionNode extends GroupNode {
@@ -18,6 +19,9 @@ final class UnionNode extends GroupNode {
     private static final double MAX_FALSE_POSITIVE_RATE = (double) FILTER_VALUES / Bitsets.BITS;
 
     private static final int MAX_FILTER_TILES = 8;
+
+    /** Per tile. Filtering this many values instead of scattering them repays a stage of its own. */
+    private static final int MIN_STAGE_VALUES = 512;
 
     /** The operands that this union adds to a fused pass, unless it is first united in one block. */
     private final int streamedWidth;
@@ -60,10 +64,17 @@ final class UnionNode extends GroupNode {
 
     @Override
     long estimateProbeCost(double rowCount) {
-        long searchCost = (long) (rowCount * enumerated.length * Costs.SEARCH);
+        long searchCost = (long) (rowCount * enumerated.length * Costs.LIST_PROBE);
         long filterCost = valueCount * Costs.VALUE
                 + (long) (rowCount * Costs.VALUE + searchCost * Math.min(MAX_FALSE_POSITIVE_RATE, 8 * getDensity()));
         return super.estimateProbeCost(rowCount) - Math.max(0, searchCost - filterCost);
+    }
+
+    @Override
+    boolean gainsFromCandidates(double selectivity) {
+        return usesCandidates
+                || (selectivity <= CandidateFilter.MAX_SELECTIVITY
+                        && valueCount >= (long) MIN_STAGE_VALUES * pass.getTileCount());
     }
 
     @Override
@@ -90,7 +101,7 @@ final class UnionNode extends GroupNode {
         }
         if (subterms.length > 0 || table.hasListedRows(fromTile, toTile)) {
             long block = workspace.allocateBitsets(toTile - fromTile);
-            scatterSpan(block, uniteSubterms(block, fromTile, toTile, candidates), fromTile, toTile);
+            scatterSpan(block, uniteSubterms(block, fromTile, toTile, candidates), fromTile, toTile, candidates);
             target.addOperand(block);
         }
     }
@@ -120,7 +131,7 @@ final class UnionNode extends GroupNode {
             workspace.cost += (long) sourceCount * (endTile - tile) * Costs.BITSET_TILE;
             tile = endTile;
         }
-        scatterSpan(target, isWritten || table.bitsetCount > 0, fromTile, toTile);
+        scatterSpan(target, isWritten || table.bitsetCount > 0, fromTile, toTile, candidates);
     }
 
     @Override
@@ -131,7 +142,7 @@ final class UnionNode extends GroupNode {
         for (Operand operand : runs) {
             operand.markMembers(rows, marks, rowCount);
         }
-        workspace.cost += rowCount * (bitsets.length * Costs.BITSET_PROBE + runs.length * Costs.SEARCH);
+        workspace.cost += rowCount * (bitsets.length * Costs.BITSET_PROBE + runs.length * Costs.LIST_PROBE);
         if (enumerated.length > 0) {
             markInLists(rows, marks, rowCount, fromTile, toTile);
         }
@@ -182,19 +193,39 @@ final class UnionNode extends GroupNode {
     }
 
     /** Adds the lists and runs to {@code block}, or overwrites it with them unless it {@code isWritten}. */
-    private void scatterSpan(long block, boolean isWritten, int fromTile, int toTile) {
+    private void scatterSpan(long block, boolean isWritten, int fromTile, int toTile, Candidates candidates) {
+        double selectivity = CandidateFilter.computeSelectivity(candidates, toTile - fromTile);
         // Backwards, since the end of the block was written last and is still in the L1 cache.
         for (int tile = toTile - 1; tile >= fromTile; tile--) {
             long bitset = block + (long) (tile - fromTile) * Bitsets.BYTES;
             if (!isWritten) {
                 Bitsets.fill(bitset, 0);
             }
-            table.scatterTile(bitset, tile);
+            if (selectivity <= CandidateFilter.MAX_SELECTIVITY
+                    && table.countValues(tile, tile + 1) >= CandidateFilter.MIN_VALUES) {
+                scatterCandidates(bitset, tile, candidates.bitsets() + (bitset - block), selectivity);
+            } else {
+                table.scatterTile(bitset, tile);
+            }
         }
         for (int index = 0; index < table.runsCount; index++) {
             workspace.cost += table.setRuns(index, block, fromTile, toTile);
         }
         workspace.cost += table.countValues(fromTile, toTile) * Costs.VALUE + (toTile - fromTile) * Costs.SCRATCH_TILE;
+    }
+
+    private void scatterCandidates(long bitset, int tile, long candidates, double selectivity) {
+        long position = workspace.scratch.getPosition();
+        CandidateFilter filter = new CandidateFilter(workspace, table, tile, candidates, selectivity);
+        for (int list = 0; list < table.listCount; list++) {
+            if (filter.isFasterThanScattering(list)) {
+                filter.addList(list);
+            } else {
+                ValueLists.scatter(bitset, table.getValues(list, tile), table.getLength(list, tile));
+            }
+        }
+        ValueLists.scatter(bitset, filter.values, filter.count);
+        workspace.scratch.releaseTo(position);
     }
 
     /** Searches each row in each list, unless it is cheaper to set the bits of the lists in a filter. */
@@ -203,7 +234,7 @@ final class UnionNode extends GroupNode {
         int filterTileCount =
                 Math.clamp(spanValueCount / FILTER_VALUES, 1, Math.min(toTile - fromTile, MAX_FILTER_TILES));
         filterTileCount = Integer.highestOneBit(2 * filterTileCount - 1);
-        long searchCost = (long) rowCount * enumerated.length * Costs.SEARCH;
+        long searchCost = (long) rowCount * enumerated.length * Costs.LIST_PROBE;
         long filterCost = (spanValueCount + rowCount) * Costs.VALUE + filterTileCount * Costs.SCRATCH_TILE;
         if (filterCost < searchCost) {
             markThroughFilter(rows, marks, rowCount, fromTile, toTile, filterTileCount);
@@ -241,6 +272,6 @@ final class UnionNode extends GroupNode {
         for (int index = 0; index < enumerated.length && rowCount > 0; index++) {
             enumerated[index].markMembers(rows, marks, rowCount);
         }
-        workspace.cost += (long) rowCount * enumerated.length * Costs.SEARCH;
+        workspace.cost += (long) rowCount * enumerated.length * Costs.LIST_PROBE;
     }
 }

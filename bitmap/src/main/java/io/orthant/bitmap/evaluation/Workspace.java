@@ -6,7 +6,6 @@ import io.orthant.bitmap.kernel.Bitsets;
 import io.orthant.bitmap.kernel.FusedPass;
 import io.orthant.bitmap.kernel.Prefetcher;
 import io.orthant.bitmap.kernel.RowLists;
-import io.orthant.bitmap.kernel.SampleFilter;
 import io.orthant.bitmap.memory.MemoryAccount;
 import io.orthant.bitmap.memory.Scratch;
 import io.orthant.bitmap.names.TagDictionary;
@@ -52,9 +51,6 @@ final class Workspace implements MemoryAccount {
     final BitsetUnion bitsetUnion = new BitsetUnion();
     final Prefetcher prefetcher = new Prefetcher(PREFETCHED_LINES);
     final int[] tagIds = new int[BATCH_TAGS];
-    final int[] sampleLowHalves = new int[SampleFilter.BATCH_IDS];
-    final int[] sampleHighHalves = new int[SampleFilter.BATCH_IDS];
-    final char[] sampleOffsets = new char[SampleFilter.BATCH_IDS];
 
     /** The sum of the {@link Costs} so far. */
     long cost;

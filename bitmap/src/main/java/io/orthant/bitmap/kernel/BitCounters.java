@@ -107,13 +107,20 @@ public record BitCounters(long digits, long digitStride, int digitCount, long ov
             word = Memory.getInt(twos, wordIndex);
             Memory.putInt(twos, wordIndex, word ^ carry);
             carry &= word;
-            for (int digit = 2; digit < digitCount && carry != 0; digit++) {
-                word = Memory.getInt(digits + digit * digitStride, wordIndex);
-                Memory.putInt(digits + digit * digitStride, wordIndex, word ^ carry);
-                carry &= word;
+            if (carry != 0) {
+                addCarry(wordIndex, carry);
             }
-            Memory.putInt(overflow, wordIndex, Memory.getInt(overflow, wordIndex) | carry);
         }
+    }
+
+    private void addCarry(int wordIndex, int firstCarry) {
+        int carry = firstCarry;
+        for (int digit = 2; digit < digitCount; digit++) {
+            int word = Memory.getInt(digits + digit * digitStride, wordIndex);
+            Memory.putInt(digits + digit * digitStride, wordIndex, word ^ carry);
+            carry &= word;
+        }
+        Memory.putInt(overflow, wordIndex, Memory.getInt(overflow, wordIndex) | carry);
     }
 
     /** Sets the counters of {@code tileCount} tiles to {@code value}, without an overflow. */

@@ -34,6 +34,12 @@ public final class Bitsets {
     /** Changes no valid tile count, but bounds a loop for the JIT, which compiles it better (journal/evaluator.md). */
     static final int SPAN_MASK = 2 * MAX_SPAN_TILES - 1;
 
+    /**
+     * Changes no offset in a span, but keeps the JIT from unrolling a loop that applies it to each next one. A long body would spill vectors to
+     * the stack (journal/pass-costs.md).
+     */
+    static final int OFFSET_MASK = (1 << 20) - 1;
+
     static final VectorSpecies<Long> SPECIES = LongVector.SPECIES_PREFERRED;
     static final int VECTOR_BYTES = SPECIES.vectorByteSize();
 

@@ -19,12 +19,6 @@ public final class FusedPass {
     /** With more, the loop would exceed the JIT's limit on nodes, and allocate its vectors (journal/evaluator.md). */
     public static final int MAX_OPERANDS = 8;
 
-    /**
-     * Changes no offset, but keeps the JIT from unrolling the loop. That would spill vectors to the stack and take 50 KB of code
-     * (journal/pass-costs.md).
-     */
-    private static final int OFFSET_MASK = (SPAN_MASK + 1) * Bitsets.BYTES - 1;
-
     private final long[] operands = new long[MAX_OPERANDS];
     private int count;
     /** Has a bit at the index after each clause's last operand. */
@@ -98,7 +92,7 @@ public final class FusedPass {
         LongVector counts = LongVector.zero(SPECIES);
         for (int offset = 0;
                 offset < (tileCount & SPAN_MASK) * Bitsets.BYTES;
-                offset = (offset + VECTOR_BYTES) & OFFSET_MASK) {
+                offset = (offset + VECTOR_BYTES) & Bitsets.OFFSET_MASK) {
             LongVector result = ones;
             LongVector union = LongVector.fromMemorySegment(SPECIES, ADDRESS_SPACE, stream0 + offset, ORDER);
             clauses:

@@ -27,6 +27,9 @@ public final class RowLists {
             SHORTS.withShape(VectorShape.forBitSize(INTS.vectorBitSize() / 2));
     private static final int COMPARED_VALUES = Math.min(SHORTS.length(), Integer.SIZE);
 
+    /** Of 64 words. With so many that are not zero, the loop over the bits of a word is often mispredicted. */
+    private static final int MIN_DENSE_WORDS = 40;
+
     private RowLists() {}
 
     /**
@@ -59,8 +62,13 @@ public final class RowLists {
 
     /** Writes the rows of the set bits of contiguous bitsets, whose first bit stands for {@code firstRow}, and returns their count. */
     public static int expandBitsets(long rows, long bitsets, int tileCount, int firstRow) {
+        return expandWords(rows, bitsets, tileCount * Bitsets.WORDS, firstRow);
+    }
+
+    /** Like {@link #expandBitsets}, for a multiple of 64 words. The rows ascend, and need the padding of scratch memory. */
+    public static int expandWords(long rows, long bitsets, int wordCount, int firstRow) {
         int count = 0;
-        for (int firstWord = 0; firstWord < tileCount * Bitsets.WORDS; firstWord += Long.SIZE) {
+        for (int firstWord = 0; firstWord < wordCount; firstWord += Long.SIZE) {
             long words = (bitsets + (long) firstWord * Long.BYTES) & ADDRESS_MASK;
             long nonZeroWords = 0;
             for (int index = 0; index < Long.SIZE; index += Bitsets.SPECIES.length()) {
@@ -69,6 +77,10 @@ public final class RowLists {
                                 .compare(VectorOperators.NE, 0L)
                                 .toLong()
                         << index;
+            }
+            if (Bitsets.COMPRESSES_VECTORS && Long.bitCount(nonZeroWords) >= MIN_DENSE_WORDS) {
+                count += expandDenseWords(rows + (long) count * Integer.BYTES, words, firstRow + firstWord * Long.SIZE);
+                continue;
             }
             for (; nonZeroWords != 0; nonZeroWords &= nonZeroWords - 1) {
                 int index = Long.numberOfTrailingZeros(nonZeroWords);
@@ -83,6 +95,23 @@ public final class RowLists {
             }
         }
         return count;
+    }
+
+    /** Expands 64 words without a branch that depends on them. */
+    private static int expandDenseWords(long rows, long words, int firstRow) {
+        IntVector laneRows = IntVector.broadcast(INTS, firstRow).addIndex(1);
+        long end = rows;
+        for (int index = 0; index < Long.SIZE; index = (index + 1) & Bitsets.OFFSET_MASK) {
+            long word = ValueArrays.getWord(words, index);
+            for (int lane = 0; lane < Long.SIZE; lane += INTS.length()) {
+                long bits = word >>> lane & (1L << INTS.length()) - 1;
+                laneRows.compress(VectorMask.fromLong(INTS, bits))
+                        .intoMemorySegment(ADDRESS_SPACE, end & ADDRESS_MASK, ORDER);
+                laneRows = laneRows.add(INTS.length());
+                end += (long) Long.bitCount(bits) * Integer.BYTES;
+            }
+        }
+        return (int) ((end - rows) / Integer.BYTES);
     }
 
     public static void copyRows(long target, long rows, int count) {

@@ -1,7 +1,10 @@
 package io.orthant.bitmap.kernel;
 
-import static jdk.incubator.vector.VectorOperators.LE;
+import static io.orthant.bitmap.kernel.Memory.ADDRESS_MASK;
+import static io.orthant.bitmap.kernel.Memory.ADDRESS_SPACE;
+import static io.orthant.bitmap.kernel.Memory.ORDER;
 import static jdk.incubator.vector.VectorOperators.LSHR;
+import static jdk.incubator.vector.VectorOperators.ULE;
 import static jdk.incubator.vector.VectorOperators.XOR;
 
 import jdk.incubator.vector.IntVector;
@@ -12,36 +15,46 @@ import jdk.incubator.vector.VectorSpecies;
  * public interface (docs/expressions.md), and must never change.
  */
 public record SampleFilter(int firstKey, int secondKey, int firstHash, int lastHash) {
-    /** The IDs then fit the L1 cache. */
-    public static final int BATCH_IDS = 2048;
-
     // Both are below 2^31, so SQL can compute each product in a signed 64-bit integer.
     private static final int FIRST_MULTIPLIER = 569_420_461;
     private static final int SECOND_MULTIPLIER = 1_935_289_751;
 
     private static final VectorSpecies<Integer> INTS = IntVector.SPECIES_PREFERRED;
 
-    /** Replaces the low halves of the first {@code count} IDs, and of the rest of their group of 64, with hashes. */
-    public void hashIds(int[] lowHalves, int[] highHalves, int count) {
-        int paddedCount = (count + Long.SIZE - 1) & -Long.SIZE;
-        mixHalves(lowHalves, highHalves, paddedCount, firstKey, 0);
-        mixHalves(lowHalves, highHalves, paddedCount, secondKey, -1);
-    }
-
-    /** Returns one bit for each of the 64 {@code hashes} from {@code fromIndex} on, which is set if the hash is selected. */
-    public long selectHashes(int[] hashes, int fromIndex) {
-        // Flipping the sign bit of both sides makes the comparison unsigned.
-        int first = firstHash + Integer.MIN_VALUE;
-        int width = lastHash - first;
-        long word = 0;
-        for (int lane = 0; lane < Long.SIZE; lane += INTS.length()) {
-            word |= IntVector.fromArray(INTS, hashes, fromIndex + lane)
-                            .sub(first)
-                            .compare(LE, width)
-                            .toLong()
-                    << lane;
+    /**
+     * Writes one bit for each of {@code count} IDs to {@code bits}, in whole words, which is set if the ID is selected. The 32-bit halves of the
+     * IDs need the padding of scratch memory.
+     *
+     * @param highHalves 0 if all IDs have the high half {@code commonHighHalf}, which must otherwise be 0
+     */
+    public void selectIds(long bits, long lowHalves, long highHalves, int commonHighHalf, int count) {
+        IntVector highKeys = IntVector.broadcast(INTS, commonHighHalf ^ secondKey);
+        for (int word = 0; word * Long.SIZE < count; word++) {
+            long selected = 0;
+            for (int lane = 0; lane < Long.SIZE; lane = (lane + INTS.length()) & Bitsets.OFFSET_MASK) {
+                long offset = ((long) word * Long.SIZE + lane) * Integer.BYTES;
+                IntVector mixed = IntVector.fromMemorySegment(
+                                INTS, ADDRESS_SPACE, (lowHalves + offset) & ADDRESS_MASK, ORDER)
+                        .lanewise(XOR, firstKey);
+                mixed = mixed.lanewise(LSHR, 16).lanewise(XOR, mixed).mul(FIRST_MULTIPLIER);
+                mixed = mixed.lanewise(LSHR, 15).lanewise(XOR, mixed).mul(SECOND_MULTIPLIER);
+                mixed = mixed.lanewise(LSHR, 15).lanewise(XOR, mixed).lanewise(XOR, highKeys);
+                if (highHalves != 0) {
+                    mixed = IntVector.fromMemorySegment(
+                                    INTS, ADDRESS_SPACE, (highHalves + offset) & ADDRESS_MASK, ORDER)
+                            .lanewise(XOR, mixed);
+                }
+                mixed = mixed.lanewise(LSHR, 16).lanewise(XOR, mixed).mul(FIRST_MULTIPLIER);
+                mixed = mixed.lanewise(LSHR, 15).lanewise(XOR, mixed).mul(SECOND_MULTIPLIER);
+                selected |= mixed.lanewise(LSHR, 15)
+                                .lanewise(XOR, mixed)
+                                .sub(firstHash)
+                                .compare(ULE, lastHash - firstHash)
+                                .toLong()
+                        << lane;
+            }
+            ValueArrays.putWord(bits, word, selected);
         }
-        return word;
     }
 
     public boolean selectsId(long id) {
@@ -53,18 +66,5 @@ public record SampleFilter(int firstKey, int secondKey, int firstHash, int lastH
         int mixed = (value ^ value >>> 16) * FIRST_MULTIPLIER;
         mixed = (mixed ^ mixed >>> 15) * SECOND_MULTIPLIER;
         return mixed ^ mixed >>> 15;
-    }
-
-    /** Mixes each low half with {@code key} and with the bits of its high half in {@code highMask}. */
-    private static void mixHalves(int[] lowHalves, int[] highHalves, int count, int key, int highMask) {
-        for (int index = 0; index < count; index += INTS.length()) {
-            IntVector mixed = IntVector.fromArray(INTS, highHalves, index)
-                    .and(highMask)
-                    .lanewise(XOR, IntVector.fromArray(INTS, lowHalves, index))
-                    .lanewise(XOR, key);
-            mixed = mixed.lanewise(LSHR, 16).lanewise(XOR, mixed).mul(FIRST_MULTIPLIER);
-            mixed = mixed.lanewise(LSHR, 15).lanewise(XOR, mixed).mul(SECOND_MULTIPLIER);
-            mixed.lanewise(LSHR, 15).lanewise(XOR, mixed).intoArray(lowHalves, index);
-        }
     }
 }

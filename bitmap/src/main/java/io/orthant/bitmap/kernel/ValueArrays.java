@@ -73,8 +73,17 @@ public final class ValueArrays {
 
     /** Keeps those rows of the group {@code target} that are members, and whose value has a set bit in {@code bits} from {@code firstBit} on. */
     public static void spreadBits(long target, long members, long bits, int firstBit) {
+        spreadBits(target, members, GROUP_WORDS, bits, firstBit);
+    }
+
+    /** Keeps the n-th set bit of {@code words} if bit n of {@code bits} is set. */
+    public static void selectBits(long words, int wordCount, long bits) {
+        spreadBits(words, words, wordCount, bits, 0);
+    }
+
+    private static void spreadBits(long target, long members, int wordCount, long bits, int firstBit) {
         int position = firstBit;
-        for (int index = 0; index < GROUP_WORDS; index++) {
+        for (int index = 0; index < wordCount; index++) {
             long word = getWord(members, index);
             long valueBits = getWord(bits, position >>> 6) >>> position
                     | getWord(bits + Long.BYTES, position >>> 6) << 1 << ~position;

@@ -66,24 +66,4 @@ public final class ValueLists {
             }
         }
     }
-
-    /** Appends the values whose bit is set in {@code bitset} to the {@code targetCount} at {@code target}; returns the new count. */
-    public static int appendMembers(long target, int targetCount, long values, int count, long bitset) {
-        int newCount = targetCount;
-        int from = 0;
-        for (; from + SCATTER_STEP <= count; from += SCATTER_STEP) {
-            long step = values + (long) from * Character.BYTES;
-            for (int index = 0; index < SCATTER_STEP; index++) {
-                char value = getValue(step, index);
-                putValue(target, newCount & Integer.MAX_VALUE, value);
-                newCount += Bitsets.getBit(bitset, value);
-            }
-        }
-        for (; from < count; from++) {
-            char value = getValue(values, from);
-            putValue(target, newCount & Integer.MAX_VALUE, value);
-            newCount += Bitsets.getBit(bitset, value);
-        }
-        return newCount;
-    }
 }

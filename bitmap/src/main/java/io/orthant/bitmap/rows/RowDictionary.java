@@ -150,23 +150,9 @@ public final class RowDictionary {
         return entry < listed.getCount() ? listed.getId(entry) : 0;
     }
 
-    /** Like {@link #getId} for consecutive rows of one tile. Their number must be a power of 2 that divides {@code firstRow}. */
-    public void readIds(int firstRow, int[] lowHalves, int[] highHalves) {
-        if (tiles.isDirect(firstRow >>> TileMap.TILE_BITS)) {
-            long firstId = getId(firstRow);
-            for (int index = 0; index < lowHalves.length; index++) {
-                // The JIT does not vectorize this loop with an addition.
-                lowHalves[index] = (int) firstId | index;
-            }
-            Arrays.fill(highHalves, (int) (firstId >>> Integer.SIZE));
-        } else {
-            int firstEntry = tiles.toEntry(firstRow);
-            for (int index = 0; index < Math.min(lowHalves.length, listed.getCount() - firstEntry); index++) {
-                long id = listed.getId(firstEntry + index);
-                lowHalves[index] = (int) id;
-                highHalves[index] = (int) (id >>> Integer.SIZE);
-            }
-        }
+    /** Returns whether the IDs of a tile's rows are those of one chunk, in their order. */
+    public boolean hasConsecutiveIds(int tile) {
+        return tiles.isDirect(tile);
     }
 
     /** Returns the rows of the IDs in {@code selected} that are not retired, including direct rows without a user. */

@@ -158,6 +158,65 @@ class KernelTest {
         }
     }
 
+    /** Vectors need AVX-512, and this tests the scalar loop without it. */
+    @Test
+    void filtersListsOfAnyLengthAndSpread() {
+        long values = scratch.allocate((long) Bitsets.BITS * Character.BYTES);
+        long target = scratch.allocate((Bitsets.BITS + 1L) * Character.BYTES);
+        long summary = allocateBitset();
+        for (int round = 0; round < 300; round++) {
+            double exponent = Math.pow(4, random.nextInt(-2, 3));
+            int[] list = random.doubles(random.nextInt(1 << random.nextInt(1, 19)))
+                    .mapToInt(quantile -> (int) (Math.pow(quantile, exponent) * Bitsets.BITS))
+                    .sorted()
+                    .distinct()
+                    .toArray();
+            IntStream.range(0, list.length).forEach(index -> ValueLists.putValue(values, index, list[index]));
+            long position = scratch.getPosition();
+            long bitset = allocateBitset();
+            random.ints(1 << random.nextInt(18), 0, Bitsets.BITS).forEach(value -> Bitsets.setBit(bitset, value));
+            int[] members = IntStream.of(list).filter(readBitset(bitset)::get).toArray();
+
+            assertThat(readAppendedValues(
+                            target, ListFilter.appendSortedMembers(target, 1, values, list.length, bitset)))
+                    .isEqualTo(members);
+            assertThat(readAppendedValues(target, ListFilter.appendMembers(target, 1, values, list.length, bitset)))
+                    .isEqualTo(members);
+            if (ListFilter.IS_VECTORIZED) {
+                ListFilter.writeSummary(summary, bitset);
+                assertThat(readAppendedValues(
+                                target, ListFilter.appendBySummary(target, 1, values, list.length, summary)))
+                        .isEqualTo(IntStream.of(list)
+                                .filter(value -> Memory.getByte(bitset + value / Byte.SIZE) != 0)
+                                .toArray());
+            }
+            scratch.releaseTo(position);
+        }
+    }
+
+    @Test
+    void expandsBitsetsOfAnyDensity() {
+        long rows = scratch.allocate((long) Bitsets.BITS * Integer.BYTES);
+        for (int drawCount = 1; drawCount < 1 << 21; drawCount *= 3) {
+            long bitset = allocateBitset();
+            random.ints(drawCount, 0, Bitsets.BITS).forEach(value -> Bitsets.setBit(bitset, value));
+
+            int count = RowLists.expandBitsets(rows, bitset, 1, 3 * Bitsets.BITS);
+
+            assertThat(IntStream.range(0, count)
+                            .map(index -> Memory.getInt(rows, index) - 3 * Bitsets.BITS)
+                            .toArray())
+                    .isEqualTo(readBitset(bitset).stream().toArray());
+        }
+    }
+
+    /** Skips the one value that the target had before. */
+    private static int[] readAppendedValues(long values, int count) {
+        return IntStream.range(1, count)
+                .map(index -> ValueLists.getValue(values, index))
+                .toArray();
+    }
+
     private long allocateBitset() {
         long bitset = scratch.allocate(Bitsets.BYTES);
         Bitsets.clear(bitset, 1);

@@ -13,7 +13,7 @@ import io.orthant.bitmap.storage.TagView;
  * of each operand's runs. The short lists and single rows are merged into one list, since each would cost a cache miss and a mispredicted
  * branch in every tile. That list is the last, is unsorted, and may repeat values.
  */
-final class TileLists {
+final class OperandTable {
     /** Per tile. Copying a longer list costs more than a loop of its own. */
     private static final int MAX_MERGED_VALUES = 64;
 
@@ -27,7 +27,7 @@ final class TileLists {
     private final boolean hasMergedList;
     private final long[] entries;
 
-    TileLists(Pass pass, Operand[] bitsets, Operand[] enumerated, Operand[] runs) {
+    OperandTable(Pass pass, Operand[] bitsets, Operand[] enumerated, Operand[] runs) {
         firstTile = pass.fromTile;
         int mergedCount = 0;
         for (Operand operand : enumerated) {
