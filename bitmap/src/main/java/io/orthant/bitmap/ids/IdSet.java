@@ -319,6 +319,16 @@ public final class IdSet {
         }
 
         private long readVarintRest(long lowBits) {
+            if (position + Long.BYTES <= bytes.length) {
+                // The chunk of a hashed ID has seven bytes, and the lengths of others vary, which would mispredict a
+                // loop.
+                long word = (long) ByteSink.LONGS.get(bytes, position);
+                long lastBits = ~word & 0x8080808080808080L;
+                if (lastBits != 0) {
+                    position += Long.numberOfTrailingZeros(lastBits) / Byte.SIZE + 1;
+                    return lowBits | (packGroups(word & (lastBits ^ (lastBits - 1))) << 7);
+                }
+            }
             long value = lowBits;
             for (int shift = 7; ; shift += 7) {
                 byte next = bytes[position++];
@@ -327,6 +337,13 @@ public final class IdSet {
                     return value;
                 }
             }
+        }
+
+        /** Joins the low seven bits of each byte. */
+        private static long packGroups(long word) {
+            long pairs = (word & 0x007F007F007F007FL) | ((word & 0x7F007F007F007F00L) >>> 1);
+            long quads = (pairs & 0x00003FFF00003FFFL) | ((pairs & 0x3FFF00003FFF0000L) >>> 2);
+            return (quads & 0x0FFFFFFFL) | ((quads & 0x0FFFFFFF00000000L) >>> 4);
         }
 
         /** Checks that the remaining blocks are complete, ascending and in chunks of {@code bounds}; counts their IDs. */

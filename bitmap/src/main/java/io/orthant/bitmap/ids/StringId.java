@@ -26,6 +26,9 @@ public final class StringId implements Comparable<StringId> {
     public static StringId parse(String text, IdHash hash) {
         byte[] utf8 = text.getBytes(UTF_8);
         StringId id = new StringId(hash.computePosition(utf8), utf8);
+        if (isVisibleAscii(text)) {
+            return id;
+        }
         for (int index = 0; index < text.length(); ) {
             int codePoint = text.codePointAt(index);
             if (Character.isISOControl(codePoint)
@@ -40,6 +43,14 @@ public final class StringId implements Comparable<StringId> {
             throw new IllegalArgumentException("a user ID must not start or end with a space, but is '" + text + "'");
         }
         return id;
+    }
+
+    private static boolean isVisibleAscii(String text) {
+        int signs = 0;
+        for (int index = 0; index < text.length(); index++) {
+            signs |= (text.charAt(index) - '!') | ('~' - text.charAt(index));
+        }
+        return signs >= 0;
     }
 
     /** Like {@link #parse(String, IdHash)}, and also refuses malformed UTF-8. */

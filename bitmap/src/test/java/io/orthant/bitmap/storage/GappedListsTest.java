@@ -6,6 +6,7 @@ import io.orthant.bitmap.ids.IdSet;
 import io.orthant.bitmap.memory.NativeHeap;
 import io.orthant.bitmap.rows.RowSet;
 import java.util.Objects;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeSet;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -39,7 +40,7 @@ class GappedListsTest {
         }
     }
 
-    private static long[] toArray(TreeSet<Long> rows) {
+    private static long[] toArray(Set<Long> rows) {
         return rows.stream().mapToLong(Long::longValue).toArray();
     }
 }

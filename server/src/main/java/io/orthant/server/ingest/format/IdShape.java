@@ -12,6 +12,8 @@ import org.jspecify.annotations.Nullable;
  * @param length for {@link Kind#HEXADECIMAL} and {@link Kind#TOKEN}; for other kinds, 0
  */
 record IdShape(Kind kind, String template, int length) {
+    private static final boolean[] HEXADECIMAL_CHARACTERS = listHexadecimalCharacters();
+
     enum Kind {
         EMAIL_ADDRESS,
         /** Fixed text around numbers of any length, such as {@code 17}, {@code user_17} or {@code GA1.2.17.4}. */
@@ -104,14 +106,21 @@ record IdShape(Kind kind, String template, int length) {
         return userId.startsWith("-") || userId.startsWith("+") ? 1 : 0;
     }
 
+    /** It has no branch per character, since digits and letters alternate at random. */
     static boolean isHexadecimal(String userId) {
+        boolean isHexadecimal = true;
         for (int index = 0; index < userId.length(); index++) {
-            char character = userId.charAt(index);
-            if (character != '-' && !HexFormat.isHexDigit(character)) {
-                return false;
-            }
+            isHexadecimal &= HEXADECIMAL_CHARACTERS[Math.min(userId.charAt(index), HEXADECIMAL_CHARACTERS.length - 1)];
         }
-        return true;
+        return isHexadecimal;
+    }
+
+    private static boolean[] listHexadecimalCharacters() {
+        boolean[] table = new boolean[128];
+        for (int character = 0; character < table.length; character++) {
+            table[character] = character == '-' || HexFormat.isHexDigit(character);
+        }
+        return table;
     }
 
     private static boolean isDigit(int character) {
