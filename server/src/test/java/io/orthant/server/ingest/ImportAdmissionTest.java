@@ -71,6 +71,11 @@ class ImportAdmissionTest {
                 public int read() {
                     return end.join();
                 }
+
+                @Override
+                public int read(byte[] target, int offset, int length) {
+                    return read();
+                }
             };
             InputStream body = admission
                     .createUpload(uploadId, 0)
