@@ -1,4 +1,4 @@
-# A retried count waits for the apply backlog of a prefix replace (open)
+# A retried count waits for the apply backlog of a prefix replace
 
 Since [intervals of tags](tag-intervals.md#known-issues), only `Resolve` visits every tag.
 
@@ -27,7 +27,7 @@ So the last range applies a committed step seconds late. A count normally does n
 
 Any long queue of committed entries should have that effect; only the replace was measured.
 
-**Test.** `ApplyBacklogTest.countAfterAShortPauseOfTheLeaderAwaitsNoWriteTask` is expected to fail: the count needs 7 tasks of the write workers. Without the pause it needs none.
+**Test.** `ApplyBacklogTest.countAfterAShortPauseOfTheLeaderAwaitsNoWriteTask` failed: the count needed 7 tasks of the write workers. Without the pause it needed none.
 
 **Wrong guesses.** A stall of the event loop: its largest item in the profile was `RangeContent.purgeDroppedKeys`, with about 0.35 s per node in total at 100,000 tags. Only the busy machine: the same pauses cost 0.04 s with 4,000 tags.
 
@@ -36,4 +36,5 @@ Any long queue of committed entries should have that effect; only the replace wa
 `ReadRules` still decides what is fresh, so the flag affects only progress. But four counts of one run still took over 1 s, probably the wait of step 1.
 It also changes the retries of every read under every fault, and had no fault test on real processes.
 
-**What a fix needs.** That change, and a follower that declines sooner while its next entry waits for a worker.
+**The fix.** A retry sets the flag for every node but the presumed leader, and for that one once it has been asked to evaluate. Unlike the attempt, this also makes progress if the route is stale and that node is a restarted follower.
+A follower declines at once while it applies long entries, or they wait for a worker. The test and the simulator pass; the table above was not measured again.

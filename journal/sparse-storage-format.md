@@ -135,7 +135,7 @@ are not empty. A fork retains 245 leaves for a million tags, where it retains 31
 
 A reader gets the addresses of the starts and of the ends. For a `LIST` the second is the first plus 4, so one kernel reads both; it may not assume that tiles are adjacent.
 Each tile of a gapped list starts with a gap of `count / 32 + 2`. A full tile moves to the block's free end, with a gap of `count / 4 + 4`. When that end, 1/32 of the block, is used up, the block is rewritten.
-Appending new users therefore costs amortized constant time. The unsorted tail of nine rows disappears, since the edit stream needs the search that it avoided.
+[A later layout](edit-cost.md#changes) keeps the tiles in order instead. Appending new users therefore costs amortized constant time. The unsorted tail of nine rows disappears, since the edit stream needs the search that it avoided.
 
 A block of edits for a cold tag was dropped, because a reader that loads the tag would have to free it under other readers. Evicting only tags without unsaved edits was dropped too:
 the largest tags always have some. Such an eviction scans the range's log once. Inline tags are never evicted; their mean of 61 bytes is about today's entry.
@@ -365,7 +365,7 @@ The profile of a start was flat except for the allocator. One node with 15 range
 | Pages that first double; regions in a sorted array instead of a tree; overlapping name lookups | 11.5 to 11.9; 12.6 with a profiler |
 | Tags in groups of 1,024, and one allocation per page and group | 8.7 to 9.2; 9.5 with a profiler |
 
-A node still votes only after its load. At that rate, the 11 GB of files of an `analyst-local` node take up to 35 s, against a target of 20 s. Voting earlier changes the handling of damage, and was not tried.
+A node voted only after its load. At that rate, the 11 GB of files of an `analyst-local` node take up to 35 s, against a target of 20 s. It now [votes while it loads](deferred-load.md).
 
 A delta file is written from the edit log. Its writer takes the add times and the tags that it saves whole, and then releases the version, so updates copy little meanwhile.
 Base files and digests still hold a whole version. A digest of 2^20 users took 2.5 s, and each node computed three a minute, so comparisons now pause in proportion to the range's size.

@@ -44,7 +44,7 @@ One ID table per bundle would need about 80 bytes of heap per UUID without a bou
 ## Known cost
 
 The entry node expands a bundle to one string per pair: about 49 bytes for a UUID, against about 2 in the bundle. Backups
-hold the same encoding. An ID table inside `UpdateBatch` would remove that cost from both. It was not built, because partitioning
+hold the same encoding. An ID table inside `UpdateBatch` would remove that cost from both. It was not built, apart from [a flag for a repeated user](load-costs.md#a-flag-for-a-repeated-user), because partitioning
 and every other reader of a batch would have to resolve indexes. [load-costs.md](load-costs.md#string-ids) has the CPU times.
 
 ## Verification

@@ -73,7 +73,7 @@ Before any of this, `benchmarks/idle-ranges` took 1.52, 0.82 and 0.63 s for a sa
 | Ranges that differ share no records | Fixed |
 | Polls beyond the queue's capacity compare all waiters | Fixed: such a poll yields only to the 8 oldest waiters with precedence. Its test had come to fail for another reason, the write budget of its one node |
 | Every range logs every name of a drop | Retention now sends 16 or more adjacent idle tags as one interval. Lists of clients, and idle tags between active ones, are as before |
-| A retried count awaits the apply backlog | Open. `Stage` is short now, but the read protocol is unchanged. The seconds of the report did not show above, in either build |
+| A retried count awaits the apply backlog | [Fixed](bug-retried-count-awaits-apply-backlog.md) in the read protocol |
 | A dropped name outlives the hour beside an open replace | Open. Records expire in the order of their operations. The parts of `--replace-prefix` are open for seconds, so it does not cause this |
 
 ## Empty slots
