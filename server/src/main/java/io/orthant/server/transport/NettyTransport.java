@@ -10,6 +10,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
+import io.netty.channel.ServerChannelRecvByteBufAllocator;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandler;
 import io.orthant.server.runtime.NettyEventLoop;
@@ -82,6 +83,7 @@ public final class NettyTransport implements Transport {
     private final Map<String, Connection> seedConnectionsByAddress = new HashMap<>();
     private final Set<Connection> connections = new HashSet<>();
     private final ArrayDeque<Connection> unflushedConnections = new ArrayDeque<>();
+    private final ConnectQueue connectQueue;
     private final String probeId;
     private DuplicateListener duplicateListener = (_, _, _) -> {};
     private boolean isSuspended;
@@ -94,6 +96,7 @@ public final class NettyTransport implements Transport {
     public NettyTransport(NettyEventLoop loop, TransportOptions options, MeterRegistry metrics) {
         this.loop = loop;
         this.options = options;
+        connectQueue = new ConnectQueue(loop);
         probeId = options.nodeId() + Hello.PROBE_SEPARATOR + UUID.randomUUID();
         metricsByLane = Arrays.stream(Lane.values())
                 .map(lane -> new TransportMetrics(metrics, lane))
@@ -110,6 +113,10 @@ public final class NettyTransport implements Transport {
                 .group(loop.getIoLoop())
                 .channel(Sockets.SERVER_CHANNEL)
                 .option(ChannelOption.SO_REUSEADDR, true)
+                // Further connections wait in the kernel, for the reason that ConnectQueue gives.
+                .option(
+                        ChannelOption.RECVBUF_ALLOCATOR,
+                        new ServerChannelRecvByteBufAllocator().maxMessagesPerRead(ConnectQueue.MAX_CONNECTS_PER_TURN))
                 .childHandler(new ChannelInitializer<>() {
                     @Override
                     protected void initChannel(Channel channel) {
@@ -378,7 +385,7 @@ public final class NettyTransport implements Transport {
         ThreadPriority.startBlockingTask(() -> {
             try {
                 InetSocketAddress resolved = Addresses.resolveAddress(address);
-                loop.execute(() -> connectChannel(connection, resolved));
+                loop.execute(() -> connectQueue.submitTask(() -> connectChannel(connection, resolved)));
             } catch (IllegalArgumentException | UnknownHostException e) {
                 loop.execute(() -> {
                     logRejection(null, e);
