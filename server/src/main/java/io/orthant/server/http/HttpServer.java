@@ -39,6 +39,7 @@ import io.orthant.server.runtime.MemoryPool;
 import io.orthant.server.runtime.MemoryPools;
 import io.orthant.server.runtime.MemoryUse;
 import io.orthant.server.runtime.Sockets;
+import io.orthant.server.runtime.ThreadPriority;
 import io.orthant.server.runtime.Workers;
 import io.orthant.server.security.AuditLog;
 import io.orthant.server.security.NodeSecurity;
@@ -150,6 +151,7 @@ public final class HttpServer implements AutoCloseable {
                 Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, MAX_THREAD_COUNT),
                 new DefaultThreadFactory("http", true),
                 Sockets.createHandlerFactory());
+        threads.forEach(thread -> thread.execute(() -> ThreadPriority.addNiceness(EndpointRouter.HTTP_NICENESS)));
         ChannelFuture binding = new ServerBootstrap()
                 .group(threads)
                 .channel(Sockets.SERVER_CHANNEL)

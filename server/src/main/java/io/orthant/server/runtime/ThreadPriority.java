@@ -70,7 +70,7 @@ public final class ThreadPriority {
     }
 
     /** A negative {@code increment} has no effect without {@code CAP_SYS_NICE} or a sufficient {@code RLIMIT_NICE}. */
-    static void addNiceness(int increment) {
+    public static void addNiceness(int increment) {
         if (!Libc.IS_LINUX) {
             return;
         }

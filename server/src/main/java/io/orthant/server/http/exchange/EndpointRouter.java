@@ -38,6 +38,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Finds a request's endpoint, and runs its handler on a thread that suits it. Shared by all connections. */
 public final class EndpointRouter {
+    /** Three times a normal thread's CPU share, so that a busy node still refuses its excess quickly (journal/update-admission.md). */
+    public static final int HTTP_NICENESS = -5;
+
     /** The scheme, the authority without user information, and the first slash of the path. */
     private static final Pattern ABSOLUTE_TARGET = Pattern.compile("(?i)https?://([\\w.~%:\\[\\]-]+)(?:/|(?=\\?)|$)");
 
@@ -55,7 +58,10 @@ public final class EndpointRouter {
 
     /** An import computes for minutes, which would occupy a carrier of the virtual threads. */
     private final Executor streamingExecutor =
-            task -> Thread.ofPlatform().name("http-import").daemon().start(task);
+            task -> Thread.ofPlatform().name("http-import").daemon().start(() -> {
+                ThreadPriority.addNiceness(-HTTP_NICENESS);
+                task.run();
+            });
 
     /** {@code parsingExecutors} returns, by client ID, the executor that parses the large bodies of inline endpoints. */
     public EndpointRouter(

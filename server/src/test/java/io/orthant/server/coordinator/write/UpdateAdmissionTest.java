@@ -166,6 +166,9 @@ class UpdateAdmissionTest {
             entry.checkCapacity(0, () -> OptionalLong.of(RANGE_SIZE));
         }
         assertThat(refusalCount).isGreaterThan(50);
+        simulation.waitUntil(entry::isOverloaded, Duration.ofMillis(100));
+        assertThatThrownBy(() -> entry.checkCapacity(MILLISECONDS.toNanos(200), OptionalLong::empty))
+                .hasMessageContaining("overloaded");
     }
 
     @Test

@@ -48,8 +48,11 @@ public final class UpdateAdmission {
     /** How long the arbiter's queue counts as full after its reply: a fraction of the time for which it holds requests. */
     private static final long ARBITER_FULL_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
-    /** Parsing can be the bottleneck too. Its queue has the same overloaded state as an {@link AdmissionQueue}. */
+    /** Reading and parsing can be the bottleneck too. Their queue has the same overloaded state as an {@link AdmissionQueue}. */
     private static final long OVERLOADED_PARSING_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+    /** Neither an election nor a slow range delays parsing, so this is shorter than the wait in an {@link AdmissionQueue}. */
+    private static final long MAX_PARSING_WAIT_NANOS = TimeUnit.SECONDS.toNanos(1);
 
     /** Keeps the late updates of an entry node that has failed from blocking their ranges for the whole of a long timeout. */
     private static final long MAX_SHARED_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
@@ -129,8 +132,9 @@ public final class UpdateAdmission {
     /** Returns whether to refuse an update that has waited {@code waitedNanos} to be parsed. Any thread may call it. */
     public boolean refusesUnparsed(long waitedNanos) {
         long now = loop.getNanoTime();
-        long maxWaitNanos =
-                now - parsingOverloadEndNanos < 0 ? OVERLOADED_PARSING_WAIT_NANOS : AdmissionQueue.MAX_WAIT_NANOS;
+        long maxWaitNanos = now - parsingOverloadEndNanos < 0 || isOverloaded()
+                ? OVERLOADED_PARSING_WAIT_NANOS
+                : MAX_PARSING_WAIT_NANOS;
         boolean isRefused =
                 waitedNanos > maxWaitNanos || getSaturatedIntervals().contains(IdInterval.ALL);
         if (isRefused) {
