@@ -1393,10 +1393,12 @@ paths:
               allOf:
                 - $ref: "#/components/schemas/FencedFields"
                 - type: object
-                  required: [name, roles]
+                  required: [name]
                   properties:
                     name: { type: string, pattern: "^[A-Za-z0-9][A-Za-z0-9_.@-]{0,63}$" }
-                    roles: { type: array, minItems: 1, items: { $ref: "#/components/schemas/Role" } }
+                    roles: { type: array, items: { $ref: "#/components/schemas/Role" }, description: "Either these or `groups`." }
+                    groups: { $ref: "#/components/schemas/Names" }
+                    expires_in_seconds: { type: integer, format: int64, minimum: 1, description: By default the token does not expire. }
                     tag_prefix: { type: string, minLength: 1, description: "Limits the role write to the tags of this prefix." }
                     allow_new_users: { type: boolean, description: "Lets a token with `tag_prefix` add unknown users, which changes ALL." }
       responses:
@@ -1431,6 +1433,177 @@ paths:
           content:
             application/json:
               schema: { $ref: "#/components/schemas/Revocation" }
+        default: { $ref: "#/components/responses/Problem" }
+
+  /v1/admin/groups:
+    get:
+      operationId: listGroups
+      tags: [Tokens]
+      summary: List the groups
+      x-role: admin
+      parameters:
+        - $ref: "#/components/parameters/TimeoutMs"
+        - $ref: "#/components/parameters/IdsAsStrings"
+      responses:
+        "200":
+          description: Success.
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  groups: { type: array, items: { $ref: "#/components/schemas/Group" } }
+        default: { $ref: "#/components/responses/Problem" }
+    post:
+      operationId: setGroup
+      tags: [Tokens]
+      summary: Create or replace a group
+      x-role: admin
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              title: SetGroupRequest
+              allOf:
+                - $ref: "#/components/schemas/FencedFields"
+                - $ref: "#/components/schemas/Group"
+      responses:
+        "200":
+          description: Success. Repeat the request until no node is pending.
+          content:
+            application/json:
+              schema: { $ref: "#/components/schemas/Revocation" }
+        default: { $ref: "#/components/responses/Problem" }
+
+  /v1/admin/groups/delete:
+    post:
+      operationId: deleteGroup
+      tags: [Tokens]
+      summary: Delete a group
+      x-role: admin
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              title: DeleteGroupRequest
+              allOf:
+                - $ref: "#/components/schemas/FencedFields"
+                - type: object
+                  required: [name]
+                  properties:
+                    name: { type: string }
+      responses:
+        "200":
+          description: Success. Repeat the request until no node is pending.
+          content:
+            application/json:
+              schema: { $ref: "#/components/schemas/Revocation" }
+        default: { $ref: "#/components/responses/Problem" }
+
+  /v1/admin/sign-on:
+    get:
+      operationId: getSignOn
+      tags: [Tokens]
+      summary: Show the OpenID Connect provider, if there is one
+      x-role: admin
+      parameters:
+        - $ref: "#/components/parameters/TimeoutMs"
+        - $ref: "#/components/parameters/IdsAsStrings"
+      responses:
+        "200":
+          description: Success.
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  provider: { $ref: "#/components/schemas/SignOnSettings" }
+        default: { $ref: "#/components/responses/Problem" }
+    post:
+      operationId: setSignOn
+      tags: [Tokens]
+      summary: Accept the tokens of an OpenID Connect provider
+      x-role: admin
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              title: SetSignOnRequest
+              allOf:
+                - $ref: "#/components/schemas/FencedFields"
+                - $ref: "#/components/schemas/SignOnSettings"
+      responses:
+        "200":
+          description: Success. Repeat the request until no node is pending.
+          content:
+            application/json:
+              schema: { $ref: "#/components/schemas/Revocation" }
+        default: { $ref: "#/components/responses/Problem" }
+
+  /v1/admin/sign-on/delete:
+    post:
+      operationId: deleteSignOn
+      tags: [Tokens]
+      summary: Stop accepting the provider's tokens
+      x-role: admin
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: { $ref: "#/components/schemas/FencedFields" }
+      responses:
+        "200":
+          description: Success. Repeat the request until no node is pending.
+          content:
+            application/json:
+              schema: { $ref: "#/components/schemas/Revocation" }
+        default: { $ref: "#/components/responses/Problem" }
+
+  /v1/sign-on:
+    get:
+      operationId: getAuthorization
+      tags: [Tokens]
+      summary: Show where a browser signs in
+      security: []
+      responses:
+        "200":
+          description: The object is empty if the cluster has no provider.
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  authorization_endpoint: { type: string }
+                  client_id: { type: string }
+                  scope: { type: string }
+        default: { $ref: "#/components/responses/Problem" }
+
+  /v1/sign-on/token:
+    post:
+      operationId: redeemCode
+      tags: [Tokens]
+      summary: Exchange an authorization code with PKCE for the provider's ID token
+      security: []
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [code, code_verifier, redirect_uri]
+              properties:
+                code: { type: string }
+                code_verifier: { type: string }
+                redirect_uri: { type: string }
+      responses:
+        "200":
+          description: Success.
+          content:
+            application/json:
+              schema: { $ref: "#/components/schemas/CreatedToken" }
         default: { $ref: "#/components/responses/Problem" }
 
   /healthz:
@@ -1542,6 +1715,8 @@ components:
       maximum: 86400000
     Role: { type: string, enum: [count, export, write, admin] }
     Size: { type: integer, format: int64, minimum: 0 }
+    DisclosedSize: { type: [integer, "null"], format: int64, minimum: 0, description: "Null if it is below `min_audience_size`." }
+    MinAudienceSize: { type: integer, format: int64, description: "Present if the caller's groups have one. A null count means fewer users than this." }
     Names: { type: array, items: { type: string } }
     UnknownTags:
       description: With `allow_unknown_tags`, the tags, patterns and tag ranges that were read as empty. Omitted if there are none.
@@ -1707,11 +1882,12 @@ components:
       type: object
       required: [count]
       properties:
-        count: { $ref: "#/components/schemas/Size" }
+        count: { $ref: "#/components/schemas/DisclosedSize" }
         unverified_tags: { $ref: "#/components/schemas/UnverifiedTags" }
         unknown_tags: { $ref: "#/components/schemas/UnknownTags" }
         missing_days: { $ref: "#/components/schemas/MissingDays" }
         today: { $ref: "#/components/schemas/Today" }
+        min_audience_size: { $ref: "#/components/schemas/MinAudienceSize" }
     Definition:
       type: object
       required: [name, expression, description, owner, updated_at]
@@ -1741,38 +1917,41 @@ components:
       type: object
       required: [counts]
       properties:
-        counts: { type: array, items: { $ref: "#/components/schemas/Size" } }
+        counts: { type: array, items: { $ref: "#/components/schemas/DisclosedSize" } }
         unverified_tags: { $ref: "#/components/schemas/UnverifiedTags" }
         unknown_tags: { $ref: "#/components/schemas/UnknownTags" }
         missing_days: { $ref: "#/components/schemas/MissingDays" }
         today: { $ref: "#/components/schemas/Today" }
+        min_audience_size: { $ref: "#/components/schemas/MinAudienceSize" }
     Overlap:
       type: object
       required: [counts]
       properties:
-        counts: { type: array, items: { type: array, items: { $ref: "#/components/schemas/Size" } } }
+        counts: { type: array, items: { type: array, items: { $ref: "#/components/schemas/DisclosedSize" } } }
         unverified_tags: { $ref: "#/components/schemas/UnverifiedTags" }
         unknown_tags: { $ref: "#/components/schemas/UnknownTags" }
         missing_days: { $ref: "#/components/schemas/MissingDays" }
         today: { $ref: "#/components/schemas/Today" }
+        min_audience_size: { $ref: "#/components/schemas/MinAudienceSize" }
     Aggregate:
       type: object
       required: [count, sum]
-      description: The strings are decimals. The extremes and the mean are absent if `count` is 0.
+      description: The strings are decimals. The extremes and the mean are absent if `count` is 0 or null.
       properties:
-        count: { $ref: "#/components/schemas/Size" }
-        sum: { type: string }
+        count: { $ref: "#/components/schemas/DisclosedSize" }
+        sum: { type: [string, "null"] }
         minimum: { type: string }
         maximum: { type: string }
         mean: { type: string, description: Rounded to 6 decimal places. }
         histogram:
           type: array
           description: The users below the first bound, and then from each bound to below the next.
-          items: { $ref: "#/components/schemas/Size" }
+          items: { $ref: "#/components/schemas/DisclosedSize" }
         unverified_tags: { $ref: "#/components/schemas/UnverifiedTags" }
         unknown_tags: { $ref: "#/components/schemas/UnknownTags" }
         missing_days: { $ref: "#/components/schemas/MissingDays" }
         today: { $ref: "#/components/schemas/Today" }
+        min_audience_size: { $ref: "#/components/schemas/MinAudienceSize" }
     Dimension:
       type: object
       description: Either `prefix` or `expressions`.
@@ -1791,12 +1970,13 @@ components:
       description: One cell for each combination of labels. The label of the last dimension varies fastest.
       properties:
         labels: { type: array, items: { type: array, items: { type: string } } }
-        counts: { type: array, items: { $ref: "#/components/schemas/Size" } }
-        sums: { type: array, items: { type: string }, description: "Decimals, if the request has a `value`." }
+        counts: { type: array, items: { $ref: "#/components/schemas/DisclosedSize" } }
+        sums: { type: array, items: { type: [string, "null"] }, description: "Decimals, if the request has a `value`." }
         unverified_tags: { $ref: "#/components/schemas/UnverifiedTags" }
         unknown_tags: { $ref: "#/components/schemas/UnknownTags" }
         missing_days: { $ref: "#/components/schemas/MissingDays" }
         today: { $ref: "#/components/schemas/Today" }
+        min_audience_size: { $ref: "#/components/schemas/MinAudienceSize" }
     User:
       type: object
       required: [known, suppressed, tags]
@@ -1827,26 +2007,28 @@ components:
       required: [tag, count]
       properties:
         tag: { $ref: "#/components/schemas/Tag" }
-        count: { $ref: "#/components/schemas/Size" }
-        base_count: { $ref: "#/components/schemas/Size" }
+        count: { $ref: "#/components/schemas/DisclosedSize" }
+        base_count: { $ref: "#/components/schemas/Size", description: "Absent without a base, and below `min_audience_size`." }
         index: { type: number, description: "The tag's share of the audience, in percent of its share of the base. Absent if either is undefined or the latter is 0." }
     Breakdown:
       type: object
       required: [count, tags]
       properties:
         base_count: { $ref: "#/components/schemas/Size" }
-        count: { $ref: "#/components/schemas/Size" }
+        count: { $ref: "#/components/schemas/DisclosedSize" }
         tags: { type: array, items: { $ref: "#/components/schemas/TagCount" } }
         unverified_tags: { $ref: "#/components/schemas/UnverifiedTags" }
         unknown_tags: { $ref: "#/components/schemas/UnknownTags" }
         missing_days: { $ref: "#/components/schemas/MissingDays" }
         today: { $ref: "#/components/schemas/Today" }
+        min_audience_size: { $ref: "#/components/schemas/MinAudienceSize" }
     Tags:
       type: object
       required: [tags, next_tag]
       properties:
         tags: { type: array, items: { $ref: "#/components/schemas/TagCount" } }
         next_tag: { type: [string, "null"] }
+        min_audience_size: { $ref: "#/components/schemas/MinAudienceSize" }
     Users:
       type: object
       required: [user_ids]
@@ -1945,6 +2127,40 @@ components:
         roles: { type: array, items: { $ref: "#/components/schemas/Role" } }
         created_at: { type: string, format: date-time }
         tag_prefix: { type: string }
+        groups: { $ref: "#/components/schemas/Names" }
+        expires_at: { type: string, format: date-time }
+        limits: { $ref: "#/components/schemas/GroupLimits" }
+    GroupLimits:
+      description: What follows from all groups of the caller. An absent field means no limit.
+      type: object
+      properties:
+        read_prefixes: { $ref: "#/components/schemas/Names" }
+        write_prefixes: { $ref: "#/components/schemas/Names" }
+        min_audience_size: { $ref: "#/components/schemas/Size" }
+        share_group: { type: string, description: The group whose share applies. }
+        share: { type: integer }
+    Group:
+      type: object
+      required: [name, roles]
+      properties:
+        name: { type: string, pattern: "^[A-Za-z0-9][A-Za-z0-9_.@-]{0,63}$" }
+        roles: { type: array, minItems: 1, items: { $ref: "#/components/schemas/Role" } }
+        read_prefixes: { $ref: "#/components/schemas/Names", description: "Unless empty, members see only the tags and definitions of these and of `write_prefixes`." }
+        write_prefixes: { $ref: "#/components/schemas/Names", description: "Unless empty, members change only the tags and definitions of these." }
+        allow_new_users: { type: boolean, description: "Lets members with `write_prefixes` add unknown users." }
+        min_audience_size: { type: integer, minimum: 1, description: Answers about fewer users are withheld. }
+        share: { type: integer, minimum: 1, maximum: 1000, description: "In a busy cluster, the members together count as at most this many clients." }
+        provider_groups: { $ref: "#/components/schemas/Names", description: The values of the identity provider's groups claim that make a user a member. }
+    SignOnSettings:
+      type: object
+      required: [issuer, client_id]
+      properties:
+        issuer: { type: string, description: "An https URL, exactly as in the claim `iss`." }
+        client_id: { type: string, description: "A public client for the console. Its ID tokens are accepted." }
+        audience: { type: string, description: Access tokens for this audience are accepted too. }
+        scope: { type: string, default: openid email }
+        groups_claim: { type: string, default: groups }
+        name_claim: { type: string, default: email }
     Tokens:
       type: object
       required: [tokens]

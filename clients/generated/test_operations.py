@@ -1,11 +1,13 @@
 """Runs every operation of the generated Python client against node processes with TLS and tokens."""
 
 import gzip
+import http.server
 import json
 import os
 import re
 import socket
 import subprocess
+import threading
 import time
 from contextlib import ExitStack, contextmanager
 from pathlib import Path
@@ -246,6 +248,45 @@ def test_tokens(client, id_type):
     assert analyst.apply_updates(api.ApplyUpdatesRequest(updates=[update])).matches.match_rate == 0.5
     assert "ana" in [principal.name for principal in client.list_tokens().tokens]
     assert client.revoke_token(api.RevokeTokenRequest(name="ana")).pending_node_ids == []
+
+
+def test_groups(client):
+    client.set_group(api.SetGroupRequest(name="team", roles=["count"], read_prefixes=["set:"], min_audience_size=100))
+    assert [group.read_prefixes for group in client.list_groups().groups] == [["set:"]]
+    token = client.create_token(api.CreateTokenRequest(name="member", groups=["team"], expires_in_seconds=600)).token
+    member = Client(client.url, client.security_directory, token)
+    assert member.get_identity().limits.min_audience_size == 100
+    assert count_users(member, "set:b") is None
+    assert client.delete_group(api.DeleteGroupRequest(name="team")).pending_node_ids == []
+
+
+class ProviderHandler(http.server.BaseHTTPRequestHandler):
+    """Answers with one object that is a discovery document, a key set and a token response."""
+
+    def do_GET(self):
+        url = f"http://127.0.0.1:{self.server.server_port}"
+        document = dict.fromkeys(["issuer", "authorization_endpoint", "token_endpoint", "jwks_uri"], url)
+        document.update(keys=[{"kty": "RSA", "n": "AQAB", "e": "AQAB"}], id_token="issued")
+        self.rfile.read(int(self.headers.get("content-length", 0)))
+        self.send_response(200)
+        self.end_headers()
+        self.wfile.write(json.dumps(document).encode())
+
+    do_POST = do_GET
+
+
+def test_sign_on(client):
+    with http.server.HTTPServer(("127.0.0.1", 0), ProviderHandler) as provider:
+        threading.Thread(target=provider.serve_forever, daemon=True).start()
+        issuer = f"http://127.0.0.1:{provider.server_port}"
+        client.set_sign_on(api.SetSignOnRequest(issuer=issuer, client_id="console"))
+        assert client.get_sign_on().provider.groups_claim == "groups"
+        assert client.get_authorization().authorization_endpoint == issuer
+        request = api.RedeemCodeRequest(code="code", code_verifier="verifier", redirect_uri=client.url)
+        assert client.redeem_code(request).token == "issued"
+        client.delete_sign_on(api.FencedFields())
+        provider.shutdown()
+    assert client.get_sign_on().provider is None
 
 
 def test_monitoring(client, id_type):

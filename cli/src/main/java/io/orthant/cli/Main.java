@@ -5,6 +5,7 @@ import io.orthant.cli.command.admin.BackupCommand;
 import io.orthant.cli.command.admin.CertificatesCommand;
 import io.orthant.cli.command.admin.ClusterCommand;
 import io.orthant.cli.command.admin.DemoCommand;
+import io.orthant.cli.command.admin.GroupCommand;
 import io.orthant.cli.command.admin.InitCommand;
 import io.orthant.cli.command.admin.MoveCommand;
 import io.orthant.cli.command.admin.NodeCommand;
@@ -13,6 +14,7 @@ import io.orthant.cli.command.admin.RangesCommand;
 import io.orthant.cli.command.admin.RecoverCommand;
 import io.orthant.cli.command.admin.RestoreCommand;
 import io.orthant.cli.command.admin.ServerCommand;
+import io.orthant.cli.command.admin.SignOnCommand;
 import io.orthant.cli.command.admin.SplitCommand;
 import io.orthant.cli.command.admin.TimeZoneCommand;
 import io.orthant.cli.command.admin.TokenCommand;
@@ -99,6 +101,8 @@ public final class Main {
             MoveCommand.class,
             CertificatesCommand.class,
             TokenCommand.class,
+            GroupCommand.class,
+            SignOnCommand.class,
             BackupCommand.class,
             RestoreCommand.class,
             RecoverCommand.class,

@@ -1,18 +1,25 @@
 package io.orthant.client;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.orthant.client.api.ClusterResponse;
 import io.orthant.client.api.CreatedToken;
+import io.orthant.client.api.Group;
+import io.orthant.client.api.GroupsResponse;
 import io.orthant.client.api.IdType;
+import io.orthant.client.api.Json;
 import io.orthant.client.api.PreparedCommand;
 import io.orthant.client.api.RangeInfo;
 import io.orthant.client.api.RecoveryResponse;
 import io.orthant.client.api.RetentionResponse;
 import io.orthant.client.api.RetentionRule;
 import io.orthant.client.api.RevocationResponse;
+import io.orthant.client.api.SignOnResponse;
+import io.orthant.client.api.SignOnSettings;
 import io.orthant.client.api.StopSafety;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 
@@ -163,15 +170,7 @@ public final class AdminClient {
 
     /** With {@code allowNewUsers}, a token for a {@code tagPrefix} also adds unknown users, which changes {@code ALL}. */
     public String createToken(String name, List<String> roles, @Nullable String tagPrefix, boolean allowNewUsers) {
-        byte[] body = runFenced("tokens", json -> {
-            json.writeStringField("name", name);
-            Bodies.writeStrings(json, "roles", roles);
-            if (tagPrefix != null) {
-                json.writeStringField("tag_prefix", tagPrefix);
-                json.writeBooleanField("allow_new_users", allowNewUsers);
-            }
-        });
-        return Bodies.parse(body, CreatedToken.class).token();
+        return createToken(name, roles, List.of(), tagPrefix, allowNewUsers, null);
     }
 
     /**
@@ -179,7 +178,73 @@ public final class AdminClient {
      * while they are cut off. Repeat the call until the list is empty.
      */
     public List<String> revokeToken(String name) {
-        byte[] body = runFenced("tokens/revoke", json -> json.writeStringField("name", name));
+        return changeAccess("tokens/revoke", Map.of("name", name));
+    }
+
+    /**
+     * Returns a new token with the rights of {@code groups}, or else with {@code roles}.
+     *
+     * @param tagPrefix as in the other overloads; only with {@code roles}
+     * @param lifetime unless null, the token expires after it
+     */
+    public String createToken(
+            String name,
+            List<String> roles,
+            List<String> groups,
+            @Nullable String tagPrefix,
+            boolean allowNewUsers,
+            @Nullable Duration lifetime) {
+        byte[] body = runFenced("tokens", json -> {
+            json.writeStringField("name", name);
+            Bodies.writeStrings(json, "roles", roles);
+            if (!groups.isEmpty()) {
+                Bodies.writeStrings(json, "groups", groups);
+            }
+            if (tagPrefix != null) {
+                json.writeStringField("tag_prefix", tagPrefix);
+                json.writeBooleanField("allow_new_users", allowNewUsers);
+            }
+            if (lifetime != null) {
+                json.writeNumberField("expires_in_seconds", lifetime.toSeconds());
+            }
+        });
+        return Bodies.parse(body, CreatedToken.class).token();
+    }
+
+    public List<Group> listGroups() {
+        return client.get("/v1/admin/groups", GroupsResponse.class).groups();
+    }
+
+    /** Creates or replaces a group. This and the next methods return the pending nodes, as {@link #revokeToken} does. */
+    public List<String> putGroup(Group group) {
+        return changeAccess("groups", group);
+    }
+
+    public List<String> deleteGroup(String name) {
+        return changeAccess("groups/delete", Map.of("name", name));
+    }
+
+    public List<String> setSignOn(SignOnSettings settings) {
+        return changeAccess("sign-on", settings);
+    }
+
+    public List<String> deleteSignOn() {
+        return changeAccess("sign-on/delete", Map.of());
+    }
+
+    /** Returns null if the cluster has no identity provider. */
+    public @Nullable SignOnSettings findSignOn() {
+        return client.get("/v1/admin/sign-on", SignOnResponse.class).provider();
+    }
+
+    private List<String> changeAccess(String operation, Object fields) {
+        byte[] body = runFenced(operation, json -> {
+            for (Map.Entry<String, JsonNode> field :
+                    Json.MAPPER.valueToTree(fields).properties()) {
+                json.writeFieldName(field.getKey());
+                Json.MAPPER.writeTree(json, field.getValue());
+            }
+        });
         return Bodies.parse(body, RevocationResponse.class).pendingNodeIds();
     }
 

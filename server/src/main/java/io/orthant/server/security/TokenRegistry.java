@@ -17,14 +17,13 @@ import java.nio.charset.StandardCharsets;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.time.Instant;
-import java.time.temporal.ChronoUnit;
 import java.util.Base64;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeSet;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
@@ -58,6 +57,7 @@ public final class TokenRegistry {
     private final ClusterAdmin admin;
     private final RevocationGossip gossip;
     private final MetadataFreshness freshness;
+    private final IdentityProvider provider;
     private volatile @Nullable TokenTable cachedTable;
     private volatile List<String> earlierBootstrapHashes = List.of();
 
@@ -70,6 +70,7 @@ public final class TokenRegistry {
         this.admin = admin;
         gossip = new RevocationGossip(transport, bootstrapHash);
         freshness = new MetadataFreshness(loop, admin);
+        provider = new IdentityProvider(this, loop, admin);
         if (bootstrapHash != null) {
             // A peer sends its greeting only once, and may connect before start().
             loop.execute(gossip::start);
@@ -83,6 +84,8 @@ public final class TokenRegistry {
             Runnable publishRevocations = () -> gossip.addRevocations(getTable().getRevocations());
             publishRevocations.run();
             view.addMetadataListener(publishRevocations);
+            provider.startRefreshes();
+            view.addMetadataListener(provider::startRefreshes);
             freshness.start();
         }
     }
@@ -95,7 +98,15 @@ public final class TokenRegistry {
         return bootstrapHash == null ? CompletableFuture.completedFuture(null) : freshness.awaitFreshness();
     }
 
-    /** Returns the holder of {@code token}, or null if it is absent, unknown or revoked. */
+    public GroupRegistry getGroups() {
+        return new GroupRegistry(this);
+    }
+
+    public IdentityProvider getProvider() {
+        return provider;
+    }
+
+    /** Returns the holder of {@code token}, or null if it is absent, unknown, expired or revoked. */
     public @Nullable Principal findPrincipal(@Nullable String token) {
         if (bootstrapHash == null) {
             return Principal.ANONYMOUS;
@@ -105,13 +116,22 @@ public final class TokenRegistry {
         }
         // The lookup's timing depends on the hash only, which tells nothing about a valid token.
         String hash = hashToken(token);
-        return gossip.isRevoked(hash) ? null : getTable().getPrincipalsByHash().get(hash);
+        TokenTable table = getTable();
+        return gossip.isRevoked(hash) || table.isExpired(hash, loop)
+                ? null
+                : table.getPrincipalsByHash().get(hash);
     }
 
     /** Returns false for a valid token, and for an unknown one that may be newer than this node's metadata. */
     public boolean isKnownInvalid(String token) {
         // The metadata is read last, since the reply that makes it current may also bring the token.
-        return gossip.isRevoked(hashToken(token)) || (admin.isMetadataCurrent() && findPrincipal(token) == null);
+        return gossip.isRevoked(hashToken(token))
+                || isExpired(token)
+                || (admin.isMetadataCurrent() && findPrincipal(token) == null);
+    }
+
+    public boolean isExpired(String token) {
+        return getTable().isExpired(hashToken(token), loop);
     }
 
     public List<Principal> listPrincipals() {
@@ -125,17 +145,16 @@ public final class TokenRegistry {
     /** Stores the hash of {@code token}, which comes from {@link #generateToken()}. */
     public CompletableFuture<Void> addToken(
             String name, String token, Collection<Role> roles, TagScope scope, CommandOptions options) {
+        return addToken(name, token, new TokenRights(roles, scope, List.of(), null), options);
+    }
+
+    public CompletableFuture<Void> addToken(String name, String token, TokenRights rights, CommandOptions options) {
         String key = TokenTable.getKey(name, requireBootstrapHash());
-        if (!NAME.matcher(name).matches()) {
-            throw new OrthantException(
-                    ErrorCode.INVALID_REQUEST, "name: " + TagNames.describe(name) + " does not match " + NAME);
-        }
+        checkName(name);
         if (name.equals(Principal.BOOTSTRAP.name())) {
             throw createNameConflict(name);
         }
-        Instant createdAt = Instant.ofEpochMilli(loop.getWallClockMillis()).truncatedTo(ChronoUnit.SECONDS);
-        Principal principal = new Principal(
-                name, List.copyOf(new TreeSet<>(roles)), createdAt.toString(), scope.prefix(), scope.allowsNewUsers());
+        Principal principal = rights.toPrincipal(name, Instant.ofEpochMilli(loop.getWallClockMillis()));
         String hash = hashToken(token);
         long startNanos = loop.getNanoTime();
         AtomicReference<@Nullable String> firstReadHash = new AtomicReference<>();
@@ -276,6 +295,12 @@ public final class TokenRegistry {
         if (current != null && current.revocationSequence() == null) {
             throw createNameConflict(principal.name());
         }
+        for (String group : Objects.requireNonNullElse(principal.groups(), List.<String>of())) {
+            if (!getTable().getGroups().hasGroup(group)) {
+                throw new OrthantException(
+                        ErrorCode.NOT_FOUND, "groups: no group is named " + TagNames.describe(group));
+            }
+        }
         if (getTable().getPrincipalsByHash().size() >= MAX_TOKEN_COUNT) {
             throw new OrthantException(ErrorCode.LIMIT_EXCEEDED, "the limit is " + MAX_TOKEN_COUNT + " tokens");
         }
@@ -306,6 +331,26 @@ public final class TokenRegistry {
                 timeout);
     }
 
+    /** Sets the metadata entry {@code key}, which may take rights away, and returns the IDs of the nodes that have not stored it yet. */
+    CompletableFuture<List<String>> changeAccess(
+            String key, Supplier<@Nullable String> newValue, CommandOptions options) {
+        requireBootstrapHash();
+        long startNanos = loop.getNanoTime();
+        return admin.updateMetadata(key, newValue, options)
+                .thenCompose(_ -> storeOnAllNodes(REVOCATION_STORE_TIMEOUT, startNanos, options.timeout()));
+    }
+
+    boolean isEnabled() {
+        return bootstrapHash != null;
+    }
+
+    static void checkName(String name) {
+        if (!NAME.matcher(name).matches()) {
+            throw new OrthantException(
+                    ErrorCode.INVALID_REQUEST, "name: " + TagNames.describe(name) + " does not match " + NAME);
+        }
+    }
+
     private CompletableFuture<List<String>> storeOnAllNodes(
             Duration storeTimeout, long startNanos, Duration requestTimeout) {
         // The response must reach a client that gives up at requestTimeout.
@@ -318,7 +363,7 @@ public final class TokenRegistry {
         return new OrthantException(ErrorCode.CONFLICT, "name: a token named \"" + name + "\" exists already");
     }
 
-    private String requireBootstrapHash() {
+    String requireBootstrapHash() {
         if (bootstrapHash == null) {
             throw new OrthantException(
                     ErrorCode.CONFLICT,
@@ -327,7 +372,7 @@ public final class TokenRegistry {
         return bootstrapHash;
     }
 
-    private TokenTable getTable() {
+    TokenTable getTable() {
         Map<String, String> metadata = view.getMetadata();
         TokenTable table = cachedTable;
         if (table == null || !table.isBuiltFrom(metadata)) {

@@ -2,7 +2,9 @@ package io.orthant.server.security;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
 import io.orthant.client.api.Json;
+import io.orthant.server.runtime.EventLoop;
 import io.orthant.server.security.SecurityMessages.Revocation;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -59,6 +61,8 @@ final class TokenTable {
     private static final int MAX_EARLIER_REVOCATION_COUNT = 32;
 
     private final Map<String, String> metadata;
+    private final GroupTable groups;
+    private final Map<String, Instant> expiriesByHash = new HashMap<>();
     private final Map<String, StoredToken> tokensByKey = new HashMap<>();
     private final Map<String, Principal> principalsByHash = new HashMap<>();
     private final NavigableMap<Revocation, String> keysByRevocation = new TreeMap<>(Revocation.NEWEST_FIRST);
@@ -66,6 +70,7 @@ final class TokenTable {
 
     TokenTable(Map<String, String> metadata, String bootstrapHash) {
         this.metadata = metadata;
+        groups = new GroupTable(metadata);
         tokensByKey.put(
                 getKey(Principal.BOOTSTRAP.name(), bootstrapHash),
                 new StoredToken(bootstrapHash, Principal.BOOTSTRAP, null, null));
@@ -73,7 +78,11 @@ final class TokenTable {
         tokensByKey.forEach((key, token) -> {
             revocations.addAll(token.listRevocations());
             if (token.revocationSequence() == null) {
-                principalsByHash.put(token.sha256(), token.principal());
+                principalsByHash.put(token.sha256(), groups.applyGroups(token.principal()));
+                if (token.principal().expiresAt() != null) {
+                    expiriesByHash.put(
+                            token.sha256(), Instant.parse(token.principal().expiresAt()));
+                }
             } else {
                 keysByRevocation.put(token.listRevocations().getFirst(), key);
             }
@@ -96,7 +105,20 @@ final class TokenTable {
         return tokensByKey.get(key);
     }
 
-    /** Returns the holders of the valid tokens. */
+    GroupTable getGroups() {
+        return groups;
+    }
+
+    Map<String, String> getMetadata() {
+        return metadata;
+    }
+
+    boolean isExpired(String hash, EventLoop clock) {
+        Instant expiry = expiriesByHash.get(hash);
+        return expiry != null && clock.getWallClockMillis() >= expiry.toEpochMilli();
+    }
+
+    /** Returns the holders of the tokens that are not revoked, with the rights of their groups. */
     Map<String, Principal> getPrincipalsByHash() {
         return principalsByHash;
     }

@@ -87,7 +87,12 @@ class SecurityTest {
                     client -> client.send(operation.method(), operation.path(), new byte[0]);
             String required = operation.getRole();
             if (required.isEmpty()) {
-                call.apply(admin.withToken(null)).expectSuccess();
+                ApiClient.Reply reply = call.apply(admin.withToken(null));
+                if (operation.method().equals("GET")) {
+                    reply.expectSuccess();
+                } else {
+                    reply.expectProblem(400, "invalid_request", "is required");
+                }
                 continue;
             }
             call.apply(admin.withToken(null)).expectProblem(401, "unauthenticated", "Bearer");

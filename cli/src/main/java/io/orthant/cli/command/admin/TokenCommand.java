@@ -7,6 +7,7 @@ import io.orthant.client.OrthantClient;
 import io.orthant.server.security.Principal;
 import io.orthant.server.security.Role;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Collectors;
@@ -26,11 +27,24 @@ public final class TokenCommand {
             @Parameters(paramLabel = "NAME", description = "The holder's name in the audit log.") String name,
             @Option(
                             names = "--role",
-                            required = true,
                             split = ",",
                             paramLabel = "ROLE",
                             description = "count, export, write or admin. Each includes count; admin includes all.")
+                    @Nullable
                     List<Role> roles,
+            @Option(
+                            names = "--group",
+                            split = ",",
+                            paramLabel = "GROUP",
+                            description = "Instead of --role: have the rights and limits of these groups.")
+                    @Nullable
+                    List<String> groups,
+            @Option(
+                            names = "--expires-in",
+                            paramLabel = "DURATION",
+                            description = "Such as 12h or 90d. Default: never.")
+                    @Nullable
+                    Duration lifetime,
             @Option(
                             names = "--tag-prefix",
                             paramLabel = "PREFIX",
@@ -46,8 +60,12 @@ public final class TokenCommand {
             @Mixin ConnectionOptions connection)
             throws IOException {
         try (OrthantClient client = connection.connect()) {
-            List<String> roleNames = roles.stream().map(Role::getWireName).toList();
-            String token = client.getAdmin().createToken(name, roleNames, tagPrefix, allowsNewUsers);
+            List<String> roleNames = roles == null
+                    ? List.of()
+                    : roles.stream().map(Role::getWireName).toList();
+            String token = client.getAdmin()
+                    .createToken(
+                            name, roleNames, groups == null ? List.of() : groups, tagPrefix, allowsNewUsers, lifetime);
             Terminal.openWriter().append(token).append('\n').flush();
         }
     }
@@ -58,7 +76,7 @@ public final class TokenCommand {
             TokenList list = client.get("/v1/admin/tokens", TokenList.class);
             output.print(
                     list,
-                    List.of("name", "roles", "created_at", "tag_prefix", "allow_new_users"),
+                    List.of("name", "roles", "created_at", "tag_prefix", "allow_new_users", "groups", "expires_at"),
                     list.tokens().stream()
                             .map(token -> List.of(
                                     token.name(),
@@ -67,7 +85,9 @@ public final class TokenCommand {
                                             .collect(Collectors.joining(" ")),
                                     Objects.toString(token.createdAt(), ""),
                                     Objects.toString(token.tagPrefix(), ""),
-                                    token.allowNewUsers().toString()))
+                                    token.allowNewUsers().toString(),
+                                    token.groups() == null ? "" : String.join(" ", token.groups()),
+                                    Objects.toString(token.expiresAt(), "")))
                             .toList());
         }
     }

@@ -29,7 +29,7 @@ public final class CountCommand implements Callable<Integer> {
         try (OrthantClient client = connection.connect()) {
             CountResponse response = client.count(String.join(" ", words), query.toOptions());
             QueryWarnings.printWarnings(response);
-            Terminal.printCount(response.count());
+            Terminal.printCount(response);
         }
         return 0;
     }

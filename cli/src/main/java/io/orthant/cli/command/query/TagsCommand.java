@@ -35,14 +35,16 @@ public final class TagsCommand implements Callable<Integer> {
     public Integer call() throws IOException {
         List<TagCount> tags = new ArrayList<>();
         String nextTag = null;
+        Long minAudienceSize = null;
         try (OrthantClient client = connection.connect()) {
             do {
                 TagsResponse page = client.listTags(prefix, nextTag, Math.min(PAGE_SIZE, limit - tags.size()));
                 tags.addAll(page.tags());
                 nextTag = page.nextTag();
+                minAudienceSize = page.minAudienceSize();
             } while (nextTag != null && tags.size() < limit);
         }
-        output.print(new TagsResponse(tags, nextTag), ResultTable.ofTags(tags));
+        output.print(new TagsResponse(tags, nextTag, minAudienceSize), ResultTable.ofTags(tags, minAudienceSize));
         return 0;
     }
 }

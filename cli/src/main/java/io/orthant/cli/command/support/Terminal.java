@@ -1,5 +1,7 @@
 package io.orthant.cli.command.support;
 
+import io.orthant.client.api.CountResponse;
+import io.orthant.client.api.Disclosure;
 import java.io.BufferedWriter;
 import java.io.Console;
 import java.io.FileDescriptor;
@@ -36,6 +38,17 @@ public final class Terminal {
                 .append(isInteractive() ? formatNumber(count) : Long.toString(count))
                 .append('\n')
                 .flush();
+    }
+
+    public static void printCount(CountResponse response) throws IOException {
+        if (response.disclosedCount() == null) {
+            openWriter()
+                    .append(Disclosure.describeWithheld(response.minAudienceSize()))
+                    .append('\n')
+                    .flush();
+        } else {
+            printCount(response.count());
+        }
     }
 
     public static String formatNumber(long value) {

@@ -37,7 +37,7 @@ public final class SaveCommand implements Callable<Integer> {
         try (OrthantClient client = connection.connect()) {
             CountResponse response = client.saveTagWithDetails(tag, expression, allowUnknownTags, today);
             QueryWarnings.printWarnings(response);
-            Terminal.printCount(response.count());
+            Terminal.printCount(response);
         }
         return 0;
     }

@@ -2,10 +2,8 @@ package io.orthant.server.coordinator.definitions;
 
 import io.netty.buffer.ByteBufUtil;
 import io.orthant.bitmap.expression.ExpressionExpander;
-import io.orthant.bitmap.expression.TagNames;
 import io.orthant.client.ErrorCode;
 import io.orthant.client.OrthantException;
-import io.orthant.server.coordinator.read.service.NearMatches;
 import io.orthant.server.replica.definitions.Catalog;
 import io.orthant.server.replica.definitions.CatalogUpdate;
 import io.orthant.server.replica.definitions.StoredDefinition;
@@ -41,15 +39,17 @@ record CatalogEdit(Catalog catalog) {
         return update;
     }
 
-    CatalogUpdate deleteDefinition(String name) {
+    CatalogUpdate deleteDefinition(String name, VisibleDefinitions visible) {
         if (!catalog.getDefinitions().containsKey(name)) {
-            throw new OrthantException(ErrorCode.NOT_FOUND, describeUnknownName(catalog, name));
+            throw new OrthantException(ErrorCode.NOT_FOUND, visible.describeUnknownName(name));
         }
         List<String> dependents = catalog.getDefinitions().entrySet().stream()
                 .filter(entry -> ExpressionExpander.listReferences(
                                 entry.getValue().expression())
                         .contains(name))
-                .map(entry -> ExpressionExpander.formatReference(entry.getKey()))
+                .map(entry -> visible.isVisible(entry.getKey())
+                        ? ExpressionExpander.formatReference(entry.getKey())
+                        : "a definition of another group")
                 .toList();
         if (!dependents.isEmpty()) {
             int otherCount = dependents.size() - MAX_LISTED_NAME_COUNT;
@@ -62,15 +62,5 @@ record CatalogEdit(Catalog catalog) {
         }
         return new CatalogUpdate(
                 catalog.getVersion() + 1, false, catalog.getTimeZone(), new TreeMap<>(), List.of(name));
-    }
-
-    static String describeUnknownName(Catalog catalog, String name) {
-        List<String> matches = NearMatches.selectNearest(
-                        name, List.copyOf(catalog.getDefinitions().keySet()))
-                .stream()
-                .map(ExpressionExpander::formatReference)
-                .toList();
-        return "unknown definition " + TagNames.describe(name)
-                + (matches.isEmpty() ? "" : " (did you mean " + String.join(" or ", matches) + "?)");
     }
 }

@@ -9,6 +9,7 @@ import io.orthant.client.api.DefineRequest;
 import io.orthant.client.api.DefineResponse;
 import io.orthant.server.coordinator.read.QueryCoordinator;
 import io.orthant.server.coordinator.read.context.ReadOptions;
+import io.orthant.server.coordinator.read.context.ReadScope;
 import io.orthant.server.coordinator.tags.TagCoordinator;
 import io.orthant.server.coordinator.write.protocol.WriteOptions;
 import io.orthant.server.replica.definitions.Catalog;
@@ -64,7 +65,8 @@ public final class DefinitionCoordinator {
     }
 
     /**
-     * Runs {@code action} once, on the expansion of {@code texts} with a fresh catalog.
+     * Runs {@code action} once, on the expansion of {@code texts} with a fresh catalog. It may export or save the audience, so one
+     * below the minimum size of the {@link ReadScope} is refused.
      *
      * @param today null for the current date in the cluster's time zone
      * @param options only the ranges of its interval are read
@@ -74,11 +76,11 @@ public final class DefinitionCoordinator {
             @Nullable LocalDate today,
             ReadOptions options,
             Function<Expansion, CompletableFuture<T>> action) {
-        return runExpanded(texts, today, options, action, false);
+        return runExpanded(texts, today, options, expansion -> runOnLargeAudience(expansion, action), false);
     }
 
     /**
-     * Like {@link #runAfterExpansion}, but starts {@code query} before the catalog is confirmed, which saves a round. The query must
+     * Like {@link #runAfterExpansion}, for any size of audience. It starts {@code query} before the catalog is confirmed, which saves a round. The query must
      * have no effect and hold nothing, since its future may be cancelled or ignored.
      */
     public <T> CompletableFuture<T> runQuery(
@@ -105,6 +107,11 @@ public final class DefinitionCoordinator {
 
     /** Creates or replaces a definition. Its tags are checked as those of a count are. */
     public CompletableFuture<DefineResponse> putDefinition(DefineRequest request, String owner, WriteOptions options) {
+        return putDefinition(request, owner, ReadScope.UNLIMITED, options);
+    }
+
+    public CompletableFuture<DefineResponse> putDefinition(
+            DefineRequest request, String owner, ReadScope scope, WriteOptions options) {
         // It stays empty if an earlier attempt of the request has committed.
         AtomicReference<DefineResponse> response = new AtomicReference<>(new DefineResponse(null, null));
         return changeCatalog(options, (catalog, remaining) -> {
@@ -114,8 +121,10 @@ public final class DefinitionCoordinator {
                                 ErrorCode.CONFLICT,
                                 ExpressionExpander.formatReference(request.name()) + " exists, and if_absent is true");
                     }
-                    String expansion = createExpander(catalog, getToday(catalog))
+                    String expansion = new VisibleDefinitions(catalog, scope, getToday(catalog))
+                            .createExpander()
                             .expandDefinition(request.name(), request.expression());
+                    scope.checkExpression(expansion);
                     StoredDefinition definition = new StoredDefinition(
                             request.expression(),
                             Objects.requireNonNullElse(
@@ -127,7 +136,10 @@ public final class DefinitionCoordinator {
                     return queries.checkTags(
                                     List.of(expansion),
                                     new ReadOptions(
-                                            IdInterval.ALL, request.allowUnknownTags(), remaining.timeoutMillis()))
+                                                    IdInterval.ALL,
+                                                    request.allowUnknownTags(),
+                                                    remaining.timeoutMillis())
+                                            .withScope(scope))
                             .thenApply(answer -> {
                                 response.set(new DefineResponse(answer.findUnknownTags(), answer.findMissingDays()));
                                 return update;
@@ -138,9 +150,14 @@ public final class DefinitionCoordinator {
 
     /** Fails with {@code conflict} if another definition uses it. */
     public CompletableFuture<Void> deleteDefinition(String name, WriteOptions options) {
+        return deleteDefinition(name, ReadScope.UNLIMITED, options);
+    }
+
+    public CompletableFuture<Void> deleteDefinition(String name, ReadScope scope, WriteOptions options) {
         return changeCatalog(
                 options,
-                (catalog, _) -> CompletableFuture.completedFuture(new CatalogEdit(catalog).deleteDefinition(name)));
+                (catalog, _) -> CompletableFuture.completedFuture(new CatalogEdit(catalog)
+                        .deleteDefinition(name, new VisibleDefinitions(catalog, scope, getToday(catalog)))));
     }
 
     public CompletableFuture<Void> setTimeZone(ZoneId timeZone, WriteOptions options) {
@@ -210,28 +227,39 @@ public final class DefinitionCoordinator {
 
     private Attempt expandTexts(List<String> texts, @Nullable LocalDate today, ReadOptions options, Catalog catalog) {
         LocalDate date = today == null ? getToday(catalog) : today;
-        ExpressionExpander expander = createExpander(catalog, date);
+        ExpressionExpander expander = new VisibleDefinitions(catalog, options.scope(), date).createExpander();
         CompletableFuture<Expansion> result = new CompletableFuture<>();
         try {
             List<String> expressions =
                     texts.stream().map(expander::expandExpression).toList();
             result.complete(new Expansion(expressions, expander.hasUsedToday() ? date : today, options));
-        } catch (ExpressionException e) {
+        } catch (ExpressionException | OrthantException e) {
             result.completeExceptionally(e);
         }
         return new Attempt(result, expander.hasUsedDefinitions() || (today == null && expander.hasUsedToday()));
     }
 
-    private static ExpressionExpander createExpander(Catalog catalog, LocalDate today) {
-        return new ExpressionExpander(
-                name -> {
-                    StoredDefinition definition = catalog.getDefinitions().get(name);
-                    if (definition == null) {
-                        throw new IllegalArgumentException(CatalogEdit.describeUnknownName(catalog, name));
-                    }
-                    return definition.expression();
-                },
-                today);
+    /** Starts {@code action} unless the audience, over all IDs, is below the caller's minimum size. */
+    private <T> CompletableFuture<T> runOnLargeAudience(
+            Expansion expansion, Function<Expansion, CompletableFuture<T>> action) {
+        ReadOptions options = expansion.options();
+        if (options.scope().minAudienceSize() == 0) {
+            return action.apply(expansion);
+        }
+        long startNanos = environment.loop().getNanoTime();
+        return queries.count(
+                        expansion.getExpression(),
+                        options.withInterval(IdInterval.ALL).withVersion(null))
+                .thenComposeAsync(
+                        response -> {
+                            options.scope()
+                                    .checkAudienceSize(Objects.requireNonNullElse(response.disclosedCount(), 0L));
+                            return action.apply(new Expansion(
+                                    expansion.expressions(),
+                                    expansion.today(),
+                                    reader.subtractElapsed(options, startNanos)));
+                        },
+                        reader.getExecutor(options));
     }
 
     /** {@code planner} runs under the lock, with the newest catalog and the remaining timeout. */

@@ -164,7 +164,7 @@ public final class QueryCoordinator {
 
     public CompletableFuture<CountResponse> count(String expression, ReadOptions options) {
         CheckedJob job = CheckedJob.parse(new Computation.Count(expression));
-        return submitJob(job, options, CheckedJob.Answer::toCountResponse);
+        return submitJob(job, options, answer -> answer.toCountResponse(options.scope()));
     }
 
     public CompletableFuture<CountsResponse> countAll(List<String> expressions, ReadOptions options) {
@@ -174,11 +174,12 @@ public final class QueryCoordinator {
                 job,
                 options,
                 answer -> new CountsResponse(
-                        answer.result().values(),
+                        options.scope().discloseCounts(answer.result().values()),
                         answer.findUnverifiedTags(),
                         answer.findUnknownTags(),
                         answer.findMissingDays(),
-                        null));
+                        null,
+                        options.scope().findMinAudienceSize()));
     }
 
     public CompletableFuture<OverlapResponse> computeOverlap(List<String> expressions, ReadOptions options) {
@@ -188,7 +189,12 @@ public final class QueryCoordinator {
             long[][] matrix = new long[size][];
             Arrays.setAll(matrix, row -> Arrays.copyOfRange(answer.result().values(), row * size, (row + 1) * size));
             return new OverlapResponse(
-                    matrix, answer.findUnverifiedTags(), answer.findUnknownTags(), answer.findMissingDays(), null);
+                    Arrays.stream(matrix).map(options.scope()::discloseCounts).toList(),
+                    answer.findUnverifiedTags(),
+                    answer.findUnknownTags(),
+                    answer.findMissingDays(),
+                    null,
+                    options.scope().findMinAudienceSize());
         });
     }
 
@@ -307,10 +313,7 @@ public final class QueryCoordinator {
      */
     public CompletableFuture<CheckedJob.Answer> checkSave(String expression, ReadOptions options) {
         CheckedJob job = CheckedJob.parse(new Computation.MeasureSave(expression));
-        ReadOptions limited = new ReadOptions(
-                options.interval(),
-                options.allowsUnknownTags(),
-                Math.min(options.timeoutMillis(), SaveCost.MAX_TRIAL_MILLIS));
+        ReadOptions limited = options.withTimeoutMillis(Math.min(options.timeoutMillis(), SaveCost.MAX_TRIAL_MILLIS));
         return submitRequest(
                 limited,
                 false,
@@ -467,7 +470,7 @@ public final class QueryCoordinator {
         CompletableFuture<?> _ = reader.apply(context).whenComplete((value, failure) -> {
             OrthantException error = failure == null ? null : OrthantException.from(failure);
             if (error != null) {
-                result.completeExceptionally(error);
+                result.completeExceptionally(context.options().scope().redactError(error));
             } else if (!result.complete(value) && value instanceof ExportStream unclaimed) {
                 unclaimed.close();
             }

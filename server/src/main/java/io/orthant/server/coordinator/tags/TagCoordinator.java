@@ -10,6 +10,7 @@ import io.orthant.client.api.DropResponse;
 import io.orthant.server.coordinator.read.QueryCoordinator;
 import io.orthant.server.coordinator.read.context.CheckedJob;
 import io.orthant.server.coordinator.read.context.ReadOptions;
+import io.orthant.server.coordinator.read.context.ReadScope;
 import io.orthant.server.coordinator.write.WriteCoordinator;
 import io.orthant.server.coordinator.write.protocol.WriteOptions;
 import io.orthant.server.replica.range.LocalReplicas;
@@ -57,14 +58,13 @@ public final class TagCoordinator {
      */
     public CompletableFuture<CountResponse> saveTag(
             String tag, String expression, boolean allowsUnknownTags, WriteOptions options) {
-        return runSave(tag, expression, allowsUnknownTags, options, _ -> CompletableFuture.allOf());
+        return saveTag(tag, expression, allowsUnknownTags, false, ReadScope.UNLIMITED, options);
     }
 
     /** Like {@link #saveTag}, but fails with {@code conflict} if {@code tag} exists. */
     public CompletableFuture<CountResponse> saveNewTag(
             String tag, String expression, boolean allowsUnknownTags, WriteOptions options) {
-        // Updates take no lock. After the staging, the check sees each add that the staged copy lacks.
-        return runSave(tag, expression, allowsUnknownTags, options, transaction -> requireAbsentTag(tag, transaction));
+        return saveTag(tag, expression, allowsUnknownTags, true, ReadScope.UNLIMITED, options);
     }
 
     private CompletableFuture<Void> requireAbsentTag(String tag, TagTransaction transaction) {
@@ -79,20 +79,26 @@ public final class TagCoordinator {
                 });
     }
 
-    private CompletableFuture<CountResponse> runSave(
+    /** {@code scope} limits what the response and the errors reveal. */
+    public CompletableFuture<CountResponse> saveTag(
             String tag,
             String expression,
             boolean allowsUnknownTags,
-            WriteOptions options,
-            Function<TagTransaction, CompletableFuture<Void>> postcondition) {
+            boolean mustBeAbsent,
+            ReadScope scope,
+            WriteOptions options) {
         TagTransaction transaction = createTransaction(TagOperation.Save.parse(tag, expression), options);
         AtomicReference<CheckedJob.Answer> trial = new AtomicReference<>();
         // The trial runs under the locks, so no drop of a source can come between it and the staging.
         return transaction
                 .stageOperation(
-                        remaining -> queries.checkSave(expression, createReadOptions(allowsUnknownTags, remaining))
+                        remaining -> queries.checkSave(
+                                        expression,
+                                        createReadOptions(allowsUnknownTags, remaining)
+                                                .withScope(scope))
                                 .thenAccept(trial::set),
-                        () -> postcondition.apply(transaction))
+                        // Updates take no lock. After the staging, the check sees each add that the staged copy lacks.
+                        () -> mustBeAbsent ? requireAbsentTag(tag, transaction) : CompletableFuture.allOf())
                 .thenCompose(stagedCount -> transaction
                         .commitOperation()
                         .thenCompose(isOwnCommit -> isOwnCommit
@@ -109,11 +115,12 @@ public final class TagCoordinator {
                 .thenApply(count -> {
                     CheckedJob.Answer answer = Objects.requireNonNull(trial.get());
                     return new CountResponse(
-                            count,
+                            scope.discloseCount(count),
                             null,
                             allowsUnknownTags ? answer.findUnknownTags() : null,
                             answer.findMissingDays(),
-                            null);
+                            null,
+                            scope.findMinAudienceSize());
                 });
     }
 

@@ -54,7 +54,10 @@ final class CsvResponses {
 
     private static ResultTable createTable(QueryResponse result, Parameters parameters) {
         return switch (result) {
-            case CountResponse count -> new ResultTable(List.of("count"), List.of(List.of(count.count())));
+            case CountResponse count ->
+                new ResultTable(
+                        List.of("count"),
+                        List.of(List.of(ResultTable.toCell(count.disclosedCount(), count.minAudienceSize()))));
             case CountsResponse counts -> ResultTable.ofCounts(counts, parameters.require(Fields.EXPRESSIONS));
             case OverlapResponse overlap -> ResultTable.ofOverlap(overlap, parameters.require(Fields.EXPRESSIONS));
             case BreakdownResponse breakdown -> ResultTable.ofBreakdown(breakdown);

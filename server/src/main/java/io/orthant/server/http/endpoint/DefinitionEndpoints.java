@@ -9,6 +9,8 @@ import io.orthant.client.api.DefinitionsResponse;
 import io.orthant.client.api.TimeZoneResponse;
 import io.orthant.server.backup.CatalogCopy;
 import io.orthant.server.coordinator.definitions.DefinitionCoordinator;
+import io.orthant.server.coordinator.definitions.VisibleDefinitions;
+import io.orthant.server.coordinator.read.context.ReadScope;
 import io.orthant.server.http.exchange.Endpoint;
 import io.orthant.server.http.exchange.Endpoint.Execution;
 import io.orthant.server.http.exchange.Endpoint.Input;
@@ -65,7 +67,7 @@ public final class DefinitionEndpoints {
                         Input.JSON,
                         Execution.AUDITED,
                         request -> definitions.deleteDefinition(
-                                requireName(request), WriteEndpoints.getWriteOptions(request)),
+                                requireName(request), getReadScope(request), WriteEndpoints.getWriteOptions(request)),
                         NAME),
                 Endpoint.ofApi(
                         "/time-zone", Role.COUNT, Input.QUERY_STRING, List.of(), Execution.INLINE, this::getTimeZone),
@@ -79,8 +81,13 @@ public final class DefinitionEndpoints {
     }
 
     private CompletableFuture<?> listDefinitions(Request request) {
-        List<Definition> listed = CatalogCopy.listDefinitions(
-                readCatalog(request).join(), request.getParameters().getOrDefault(Fields.PREFIX, ""));
+        Catalog catalog = readCatalog(request).join();
+        VisibleDefinitions visible =
+                new VisibleDefinitions(catalog, getReadScope(request), definitions.getToday(catalog));
+        List<Definition> listed =
+                CatalogCopy.listDefinitions(catalog, request.getParameters().getOrDefault(Fields.PREFIX, "")).stream()
+                        .filter(definition -> visible.isVisible(definition.name()))
+                        .toList();
         request.reserveMemory(listed.stream()
                 .mapToLong(definition -> RESPONSE_BYTES_PER_DEFINITION
                         + 2L
@@ -111,6 +118,7 @@ public final class DefinitionEndpoints {
                         parameters.getOrDefault(Fields.ALLOW_UNKNOWN_TAGS, false),
                         parameters.getOrDefault(Fields.IF_ABSENT, false)),
                 Objects.requireNonNull(request.getPrincipal()).name(),
+                getReadScope(request),
                 WriteEndpoints.getWriteOptions(request));
     }
 
@@ -141,5 +149,9 @@ public final class DefinitionEndpoints {
 
     private CompletableFuture<Catalog> readCatalog(Request request) {
         return definitions.readCatalog(QueryEndpoints.getReadOptions(request));
+    }
+
+    private static ReadScope getReadScope(Request request) {
+        return QueryEndpoints.getReadOptions(request).scope();
     }
 }

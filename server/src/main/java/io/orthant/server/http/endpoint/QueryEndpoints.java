@@ -255,7 +255,8 @@ public final class QueryEndpoints {
                         parameters.getOrDefault(Fields.ALLOW_UNKNOWN_TAGS, false),
                         request.getTimeout(DEFAULT_TIMEOUT).toMillis())
                 .withTrace(request.getTrace())
-                .withClientId(request.getClientId());
+                .withClientId(request.getClientId())
+                .withScope(Objects.requireNonNull(request.getPrincipal()).toReadScope());
     }
 
     private CompletableFuture<?> computeBreakdown(Parameters parameters, Expansion expansion) {

@@ -37,7 +37,6 @@ import io.orthant.server.ingest.batch.ImportOptions;
 import io.orthant.server.ingest.format.FormBody;
 import io.orthant.server.ingest.format.ImportTargets;
 import io.orthant.server.placement.cluster.ClusterView;
-import io.orthant.server.security.Principal;
 import io.orthant.server.security.Role;
 import java.io.InputStream;
 import java.time.Duration;
@@ -175,8 +174,7 @@ public final class WriteEndpoints {
     }
 
     static TagScope getScope(Request request) {
-        Principal principal = Objects.requireNonNull(request.getPrincipal());
-        return new TagScope(principal.tagPrefix(), principal.allowNewUsers());
+        return Objects.requireNonNull(request.getPrincipal()).toWriteScope();
     }
 
     private CompletableFuture<?> applyUpdates(Request request) {
@@ -279,9 +277,13 @@ public final class WriteEndpoints {
                             requested.sequence(),
                             Duration.ofMillis(expansion.options().timeoutMillis()),
                             requested.trace());
-                    return request.getParameters().getOrDefault(Fields.IF_ABSENT, false)
-                            ? tagOperations.saveNewTag(tag, expansion.getExpression(), allowsUnknownTags, options)
-                            : tagOperations.saveTag(tag, expansion.getExpression(), allowsUnknownTags, options);
+                    return tagOperations.saveTag(
+                            tag,
+                            expansion.getExpression(),
+                            allowsUnknownTags,
+                            request.getParameters().getOrDefault(Fields.IF_ABSENT, false),
+                            expansion.options().scope(),
+                            options);
                 });
     }
 

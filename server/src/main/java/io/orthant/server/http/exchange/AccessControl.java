@@ -12,6 +12,7 @@ import io.orthant.server.security.Role;
 import io.orthant.server.security.TokenRegistry;
 import java.net.InetSocketAddress;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
@@ -46,7 +47,7 @@ public final class AccessControl {
             checkOrigin(headers);
         }
         String token = findBearerToken(headers);
-        Principal principal = tokens.findPrincipal(token);
+        Principal principal = findPrincipal(token, endpoint, true);
         if (principal == null) {
             // Clients give up after a 401, and the token may have been created while this node was down or cut off.
             if (token != null
@@ -58,6 +59,12 @@ public final class AccessControl {
             throw createUnauthenticatedError(token);
         }
         request.setPrincipal(principal);
+        if (principal.roles().isEmpty()) {
+            throw new OrthantException(
+                    ErrorCode.FORBIDDEN,
+                    TagNames.describe(principal.name())
+                            + " is in no group of this cluster; an admin assigns groups with \"orthant group\"");
+        }
         if (!principal.hasRole(role)) {
             throw new OrthantException(
                     ErrorCode.FORBIDDEN,
@@ -77,12 +84,17 @@ public final class AccessControl {
         });
     }
 
-    /** Throws {@code unauthenticated} if the token of an authorized request has been revoked since. */
+    /** Throws {@code unauthenticated} if the token of an authorized request has been revoked since, and {@code forbidden} if its groups have changed. */
     void checkNotRevoked(Request request) {
         if (isAuthenticationEnabled && request.getPrincipal() != null) {
             String token = findBearerToken(request.getHead().headers());
-            if (tokens.findPrincipal(token) == null) {
+            Principal principal = findPrincipal(token, Objects.requireNonNull(request.getEndpoint()), false);
+            if (principal == null) {
                 throw createUnauthenticatedError(token);
+            }
+            if (!principal.equals(request.getPrincipal())) {
+                throw new OrthantException(
+                        ErrorCode.FORBIDDEN, "the rights of your groups changed during the request; repeat it");
             }
         }
     }
@@ -104,12 +116,21 @@ public final class AccessControl {
         });
     }
 
-    private static OrthantException createUnauthenticatedError(@Nullable String token) {
+    private @Nullable Principal findPrincipal(@Nullable String token, Endpoint endpoint, boolean isNewRequest) {
+        try {
+            Principal user = token == null ? null : tokens.getProvider().findPrincipal(token, isNewRequest);
+            return user != null ? user : tokens.findPrincipal(token);
+        } catch (OrthantException e) {
+            throw e.getCode() == ErrorCode.RANGE_UNAVAILABLE ? createUnavailableError(endpoint, e.getDetail()) : e;
+        }
+    }
+
+    private OrthantException createUnauthenticatedError(@Nullable String token) {
         return new OrthantException(
                 ErrorCode.UNAUTHENTICATED,
                 token == null
                         ? "the request needs the header \"Authorization: Bearer TOKEN\""
-                        : "the token is unknown or revoked");
+                        : tokens.isExpired(token) ? "the token has expired" : "the token is unknown or revoked");
     }
 
     private static OrthantException createUnavailableError(Endpoint endpoint, String detail) {

@@ -168,14 +168,14 @@ public final class Request {
         return System.nanoTime() - startNanos;
     }
 
-    /** Returns the unit of fairness, which is the same on every node: the token, or without tokens the client's address. */
+    /** Returns the unit of fairness, which is the same on every node: the token or its group's share, or without tokens the client's address. */
     public long getClientId() {
         return principal == null || principal.equals(Principal.ANONYMOUS)
                 ? 1L << Integer.SIZE
                         | Integer.toUnsignedLong(clientAddress.getAddress().hashCode())
                 : 2L << Integer.SIZE
                         | Integer.toUnsignedLong(Checksums.computeCrc32c(
-                                ByteBuffer.wrap(principal.name().getBytes(StandardCharsets.UTF_8))));
+                                ByteBuffer.wrap(principal.toClientName().getBytes(StandardCharsets.UTF_8))));
     }
 
     String getClientAddress() {

@@ -10,6 +10,7 @@ import io.orthant.client.api.TagsResponse;
 import io.orthant.server.coordinator.read.context.CheckedJob;
 import io.orthant.server.coordinator.read.context.ReadContext;
 import io.orthant.server.coordinator.read.context.ReadOptions;
+import io.orthant.server.coordinator.read.context.ReadScope;
 import io.orthant.server.coordinator.read.protocol.Computation;
 import io.orthant.server.coordinator.read.protocol.PinnedVersion;
 import io.orthant.server.coordinator.read.protocol.Request;
@@ -38,7 +39,11 @@ import org.jspecify.annotations.Nullable;
  * @param baseQuery counts the base of a breakdown, on the same pinned versions as {@code query}
  */
 public record TagReport(
-        CheckedJob check, Request.TagQuery query, Request.@Nullable TagQuery baseQuery, TagSelection selection) {
+        CheckedJob check,
+        Request.TagQuery query,
+        Request.@Nullable TagQuery baseQuery,
+        TagSelection selection,
+        ReadScope scope) {
     /** Bounds the largest message, at about 30 bytes per tag. */
     private static final int MAX_BREAKDOWN_TAG_COUNT = 1_000_000;
 
@@ -62,29 +67,37 @@ public record TagReport(
                         base == null ? Stream.of(expression) : Stream.of(expression, base),
                         tags == null ? Stream.empty() : tags.stream().map(TagNames::quote))
                 .toList();
+        if (tags != null && !options.scope().readsAllTags()) {
+            tags.forEach(tag -> options.scope().checkExpression(TagNames.quote(tag)));
+        }
         int limit = tags == null ? MAX_BREAKDOWN_TAG_COUNT + 1 : tags.size();
         String prefix = Objects.requireNonNullElse(selection.prefix(), "");
+        List<String> prefixes = options.scope().narrowPrefix(prefix);
+        // Pruning would select among withheld counts by their size.
+        boolean needsAllCounts = tags != null || sortsByIndex || options.scope().minAudienceSize() > 0;
 
         return new TagReport(
                 CheckedJob.parse(new Computation.CheckTags(checked, tags == null ? prefix : null)),
                 new Request.TagQuery(
                         expression,
-                        prefix,
+                        prefixes,
                         null,
                         limit,
                         tags,
-                        top == null || tags != null || sortsByIndex ? 0 : TopTagPruning.chooseDivisor(top)),
-                base == null ? null : new Request.TagQuery(base, prefix, null, limit, tags, 0),
-                selection);
+                        top == null || needsAllCounts ? 0 : TopTagPruning.chooseDivisor(top)),
+                base == null ? null : new Request.TagQuery(base, prefixes, null, limit, tags, 0),
+                selection,
+                options.scope());
     }
 
     public static TagReport ofListing(String prefix, @Nullable String fromTag, int limit, ReadOptions options) {
         ReadOptions.checkBounds("limit", limit, 1, MAX_LISTING_LIMIT);
         return new TagReport(
                 CheckedJob.parse(new Computation.CheckTags(List.of(), prefix)),
-                new Request.TagQuery("ALL", prefix, fromTag, limit + 1, null, 0),
+                new Request.TagQuery("ALL", options.scope().narrowPrefix(prefix), fromTag, limit + 1, null, 0),
                 null,
-                TagSelection.ALL);
+                TagSelection.ALL,
+                options.scope());
     }
 
     public boolean isWide() {
@@ -99,13 +112,14 @@ public record TagReport(
         TagRanking.Counts audience = decodeCounts(result.totals());
         TagRanking.Counts base = result.baseTotals() == null ? null : decodeCounts(result.baseTotals());
         return new BreakdownResponse(
-                audience.total(),
-                TagRanking.rankTags(selection, audience, base),
+                scope.discloseCount(audience.total()),
+                TagRanking.rankTags(selection, audience, base, scope),
                 result.answer().findUnverifiedTags(),
                 result.answer().findUnknownTags(),
                 result.answer().findMissingDays(),
                 null,
-                base == null ? null : base.total());
+                base == null ? null : scope.discloseCount(base.total()),
+                scope.findMinAudienceSize());
     }
 
     private TagRanking.Counts decodeCounts(Response.TagTotals totals) {
@@ -119,9 +133,12 @@ public record TagReport(
         return new TagRanking.Counts(
                 totals.audienceCount(),
                 query.tags() != null && names.isEmpty()
-                        ? query.tags().stream().map(tag -> new TagCount(tag, 0)).toList()
+                        ? query.tags().stream()
+                                .map(tag -> new TagCount(tag, scope.discloseCount(0), null, null))
+                                .toList()
                         : IntStream.range(0, names.size())
-                                .mapToObj(index -> new TagCount(names.get(index), totals.counts()[index]))
+                                .mapToObj(index -> new TagCount(
+                                        names.get(index), scope.discloseCount(totals.counts()[index]), null, null))
                                 .toList());
     }
 
@@ -131,10 +148,11 @@ public record TagReport(
                         result -> {
                             List<TagCount> tags = decodeCounts(result.totals()).tags();
                             return tags.size() < query.limit()
-                                    ? new TagsResponse(tags, null)
+                                    ? new TagsResponse(tags, null, scope.findMinAudienceSize())
                                     : new TagsResponse(
                                             tags.subList(0, tags.size() - 1),
-                                            tags.getLast().tag());
+                                            tags.getLast().tag(),
+                                            scope.findMinAudienceSize());
                         },
                         context.getBulkExecutor());
     }

@@ -42,9 +42,9 @@ final class TopTagPruning {
                     .toList();
             // A tag that every range has omitted counts as 0.
             if (minCount > 0 && candidates.size() <= TagCountService.MAX_NARROW_TAG_COUNT) {
-                return new TagQuery(firstPass.expression(), "", null, candidates.size(), candidates, 0);
+                return new TagQuery(firstPass.expression(), List.of(), null, candidates.size(), candidates, 0);
             }
         }
-        return new TagQuery(firstPass.expression(), firstPass.prefix(), null, firstPass.limit(), null, 0);
+        return new TagQuery(firstPass.expression(), firstPass.prefixes(), null, firstPass.limit(), null, 0);
     }
 }

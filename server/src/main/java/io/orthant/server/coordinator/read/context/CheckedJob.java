@@ -75,9 +75,14 @@ public record CheckedJob(Job job, List<Operand> operands, CheckedDays days, Cost
             return missingDays.isEmpty() ? null : missingDays;
         }
 
-        public CountResponse toCountResponse() {
+        public CountResponse toCountResponse(ReadScope scope) {
             return new CountResponse(
-                    result().values()[0], findUnverifiedTags(), findUnknownTags(), findMissingDays(), null);
+                    scope.discloseCount(result().values()[0]),
+                    findUnverifiedTags(),
+                    findUnknownTags(),
+                    findMissingDays(),
+                    null,
+                    scope.findMinAudienceSize());
         }
     }
 
@@ -297,6 +302,7 @@ public record CheckedJob(Job job, List<Operand> operands, CheckedDays days, Cost
                 .thenApply(result -> {
                     List<String> candidates = result.tiles().stream()
                             .flatMap(tile -> tile.evaluation().tagNames().stream())
+                            .filter(context.options().scope()::canRead)
                             .toList();
                     List<String> matches = NearMatches.selectNearest(operand.getName(), candidates).stream()
                             .map(TagNames::describe)

@@ -21,7 +21,8 @@ public record ReadOptions(
         boolean ignoresRestoreFence,
         @Nullable ReadVersion version,
         Trace trace,
-        long clientId) {
+        long clientId,
+        ReadScope scope) {
     /** Deadlines are compared by subtraction, so an effectively infinite timeout must not overflow. */
     private static final long MAX_TIMEOUT_MILLIS = TimeUnit.DAYS.toMillis(365);
 
@@ -31,27 +32,45 @@ public record ReadOptions(
 
     public ReadOptions(
             IdInterval interval, boolean allowsUnknownTags, long timeoutMillis, boolean ignoresRestoreFence) {
-        this(interval, allowsUnknownTags, timeoutMillis, ignoresRestoreFence, null, Trace.DISABLED, 0);
+        this(
+                interval,
+                allowsUnknownTags,
+                timeoutMillis,
+                ignoresRestoreFence,
+                null,
+                Trace.DISABLED,
+                0,
+                ReadScope.UNLIMITED);
     }
 
     public ReadOptions withVersion(@Nullable ReadVersion newVersion) {
         return new ReadOptions(
-                interval, allowsUnknownTags, timeoutMillis, ignoresRestoreFence, newVersion, trace, clientId);
+                interval, allowsUnknownTags, timeoutMillis, ignoresRestoreFence, newVersion, trace, clientId, scope);
     }
 
     public ReadOptions withTimeoutMillis(long newTimeoutMillis) {
         return new ReadOptions(
-                interval, allowsUnknownTags, newTimeoutMillis, ignoresRestoreFence, version, trace, clientId);
+                interval, allowsUnknownTags, newTimeoutMillis, ignoresRestoreFence, version, trace, clientId, scope);
     }
 
     public ReadOptions withTrace(Trace newTrace) {
         return new ReadOptions(
-                interval, allowsUnknownTags, timeoutMillis, ignoresRestoreFence, version, newTrace, clientId);
+                interval, allowsUnknownTags, timeoutMillis, ignoresRestoreFence, version, newTrace, clientId, scope);
     }
 
     public ReadOptions withClientId(long newClientId) {
         return new ReadOptions(
-                interval, allowsUnknownTags, timeoutMillis, ignoresRestoreFence, version, trace, newClientId);
+                interval, allowsUnknownTags, timeoutMillis, ignoresRestoreFence, version, trace, newClientId, scope);
+    }
+
+    public ReadOptions withScope(ReadScope newScope) {
+        return new ReadOptions(
+                interval, allowsUnknownTags, timeoutMillis, ignoresRestoreFence, version, trace, clientId, newScope);
+    }
+
+    public ReadOptions withInterval(IdInterval newInterval) {
+        return new ReadOptions(
+                newInterval, allowsUnknownTags, timeoutMillis, ignoresRestoreFence, version, trace, clientId, scope);
     }
 
     public static void checkBounds(String name, int value, int minimum, int maximum) {

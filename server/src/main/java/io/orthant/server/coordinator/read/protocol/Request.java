@@ -74,12 +74,13 @@ public sealed interface Request {
     /**
      * Selects tags, and the audience in which their users are counted.
      *
-     * @param tags null selects the first {@code limit} tags with {@code prefix} that are not below {@code fromTag}
+     * @param prefixes ascending and disjoint
+     * @param tags null selects the first {@code limit} tags with one of {@code prefixes} that are not below {@code fromTag}
      * @param pruningDivisor unless 0, each range omits the tags with a count below its audience divided by this
      */
     record TagQuery(
             String expression,
-            String prefix,
+            List<String> prefixes,
             @Nullable String fromTag,
             int limit,
             @Nullable List<String> tags,

@@ -12,7 +12,10 @@ import static io.orthant.server.coordinator.read.protocol.ReportValues.readMilli
 
 import io.orthant.bitmap.Decimals;
 import io.orthant.bitmap.IdInterval;
+import io.orthant.bitmap.expression.Expression;
 import io.orthant.bitmap.expression.ExpressionParser;
+import io.orthant.bitmap.expression.Operator;
+import io.orthant.bitmap.expression.Quantity;
 import io.orthant.bitmap.ids.IdSet;
 import io.orthant.client.ErrorCode;
 import io.orthant.client.OrthantException;
@@ -22,6 +25,7 @@ import io.orthant.client.api.UserResponse;
 import io.orthant.server.coordinator.read.QueryCoordinator;
 import io.orthant.server.coordinator.read.context.CheckedJob;
 import io.orthant.server.coordinator.read.context.ReadOptions;
+import io.orthant.server.coordinator.read.context.ReadScope;
 import io.orthant.server.coordinator.read.protocol.Computation;
 import io.orthant.server.coordinator.read.protocol.CostClass;
 import io.orthant.server.placement.cluster.ClusterView;
@@ -32,6 +36,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -79,8 +84,14 @@ public final class Reports {
                                 + " is not above the previous bound");
             }
         }
+        CompletableFuture<Boolean> disclosesValues = options.scope().minAudienceSize() == 0
+                ? CompletableFuture.completedFuture(true)
+                : queries.count(selectContributors(expression, comparison), options)
+                        .thenApply(contributors -> contributors.disclosedCount() != null);
         return runJob(new Computation.Aggregate(List.of(expression, comparison), bounds), CostClass.WIDE, options)
-                .thenApply(answer -> createAggregate(answer, bounds.size()));
+                .thenCombine(
+                        disclosesValues,
+                        (answer, discloses) -> createAggregate(answer, bounds.size(), options.scope(), discloses));
     }
 
     /**
@@ -98,38 +109,60 @@ public final class Reports {
                 cellCount,
                 1,
                 MAX_TOTAL_VALUE_COUNT / rangeCount / (computation.getValueCount() / cellCount));
-        return runJob(computation, CostClass.WIDE, options).thenApply(answer -> {
+        CompletableFuture<IntPredicate> sumFilter = CompletableFuture.completedFuture(_ -> true);
+        if (hasSums && options.scope().minAudienceSize() > 0) {
+            List<String> contributors = new ArrayList<>(expressions.subList(0, expressions.size() - 1));
+            contributors.set(0, selectContributors(expressions.getFirst(), expressions.getLast()));
+            sumFilter = computeCrosstab(contributors, labels, false, options)
+                    .thenApply(table -> cell -> table.disclosedCounts().get(cell) != null);
+        }
+        return runJob(computation, CostClass.WIDE, options).thenCombine(sumFilter, (answer, disclosesSum) -> {
             long[] values = answer.result().values();
+            List<@Nullable Long> counts = options.scope().discloseCounts(Arrays.copyOf(values, cellCount));
             return new CrosstabResponse(
                     labels,
-                    Arrays.copyOf(values, cellCount),
+                    counts,
                     hasSums
                             ? IntStream.range(0, cellCount)
-                                    .mapToObj(cell ->
-                                            Decimals.format(readMillionths(values, cellCount + cell * DECIMAL_LENGTH)))
+                                    .<@Nullable String>mapToObj(
+                                            cell -> counts.get(cell) == null || !disclosesSum.test(cell)
+                                                    ? null
+                                                    : Decimals.format(
+                                                            readMillionths(values, cellCount + cell * DECIMAL_LENGTH)))
                                     .toList()
                             : null,
                     answer.findUnverifiedTags(),
                     answer.findUnknownTags(),
                     answer.findMissingDays(),
-                    null);
+                    null,
+                    options.scope().findMinAudienceSize());
         });
     }
 
     /** {@code user} holds one user. Unless {@code expression} is null, the response says which of its leaves the user matches. */
     public CompletableFuture<UserResponse> lookUpUser(
             IdSet user, String prefix, @Nullable String expression, ReadOptions options) {
+        options.scope().checkAudienceSize(1);
         List<String> expressions = new ArrayList<>(List.of("ALL"));
         if (expression != null) {
             expressions.add(expression);
             expressions.addAll(Leaves.listLeaves(ExpressionParser.parse(expression)));
         }
         long position = user.toArray()[0];
-        ReadOptions userOptions = new ReadOptions(
-                        new IdInterval(position, position), options.allowsUnknownTags(), options.timeoutMillis())
-                .withClientId(options.clientId());
+        ReadOptions userOptions = options.withInterval(new IdInterval(position, position));
         return runJob(new Computation.ReadUser(user.toBytes(), prefix, expressions), CostClass.BULK, userOptions)
-                .thenApply(answer -> createUser(answer, expressions));
+                .thenApply(answer -> createUser(answer, expressions, options.scope()));
+    }
+
+    /**
+     * Returns the users of {@code audience} whose quantity is not 0. They are what a sum describes: that of a small tag over a large
+     * audience would be the tag's size.
+     */
+    private static String selectContributors(String audience, String comparison) {
+        Quantity quantity = ((Expression.Comparison) ExpressionParser.parse(comparison)).quantity();
+        return "(" + audience + ") AND "
+                + Leaves.listLeaves(new Expression.Comparison(quantity, Operator.NOT_EQUAL, BigDecimal.ZERO))
+                        .getFirst();
     }
 
     /** A job of at least {@code WIDE} has a round of its own, so its result has the evaluation of each range. */
@@ -141,7 +174,8 @@ public final class Reports {
                 new CheckedJob(job.job(), job.operands(), job.days(), costClass), options, answer -> answer);
     }
 
-    private static AggregateResponse createAggregate(CheckedJob.Answer answer, int boundCount) {
+    private static AggregateResponse createAggregate(
+            CheckedJob.Answer answer, int boundCount, ReadScope scope, boolean disclosesValues) {
         long[] values = answer.result().values();
         long count = values[COUNT_INDEX];
         BigInteger sum = readMillionths(values, SUM_INDEX);
@@ -150,27 +184,33 @@ public final class Reports {
                 histogram,
                 bucket -> (bucket == 0 ? count : values[BOUNDS_INDEX + bucket - 1])
                         - (bucket == boundCount ? 0 : values[BOUNDS_INDEX + bucket]));
+        boolean isWithheld = !disclosesValues || scope.discloseCount(count) == null;
         return new AggregateResponse(
-                count,
-                Decimals.format(sum),
-                streamExtremes(answer, MINIMUM_INDEX)
-                        .min(BigInteger::compareTo)
-                        .map(Decimals::format)
-                        .orElse(null),
-                streamExtremes(answer, MAXIMUM_INDEX)
-                        .max(BigInteger::compareTo)
-                        .map(Decimals::format)
-                        .orElse(null),
-                count == 0
+                scope.discloseCount(count),
+                isWithheld ? null : Decimals.format(sum),
+                isWithheld
+                        ? null
+                        : streamExtremes(answer, MINIMUM_INDEX)
+                                .min(BigInteger::compareTo)
+                                .map(Decimals::format)
+                                .orElse(null),
+                isWithheld
+                        ? null
+                        : streamExtremes(answer, MAXIMUM_INDEX)
+                                .max(BigInteger::compareTo)
+                                .map(Decimals::format)
+                                .orElse(null),
+                isWithheld || count == 0
                         ? null
                         : Decimals.format(new BigDecimal(sum)
                                 .divide(BigDecimal.valueOf(count), 0, RoundingMode.HALF_EVEN)
                                 .toBigIntegerExact()),
-                boundCount == 0 ? null : histogram,
+                boundCount == 0 ? null : scope.discloseCounts(histogram),
                 answer.findUnverifiedTags(),
                 answer.findUnknownTags(),
                 answer.findMissingDays(),
-                null);
+                null,
+                scope.findMinAudienceSize());
     }
 
     private static Stream<BigInteger> streamExtremes(CheckedJob.Answer answer, int index) {
@@ -180,7 +220,7 @@ public final class Reports {
                 .map(values -> readMillionths(values, index));
     }
 
-    private static UserResponse createUser(CheckedJob.Answer answer, List<String> expressions) {
+    private static UserResponse createUser(CheckedJob.Answer answer, List<String> expressions, ReadScope scope) {
         long[] values = answer.result().values();
         List<String> texts = answer.result().tiles().getFirst().evaluation().tagNames();
         if (texts.size() / 2 > Computation.ReadUser.MAX_TAG_COUNT) {
@@ -196,6 +236,7 @@ public final class Reports {
                 values[SUPPRESSED_INDEX] != 0,
                 IntStream.range(0, texts.size() / 2)
                         .mapToObj(index -> new UserResponse.TagValue(texts.get(2 * index), texts.get(2 * index + 1)))
+                        .filter(entry -> scope.canRead(entry.tag()))
                         .toList(),
                 matches.size() == 1 ? null : matches.get(1).matches(),
                 matches.size() == 1 ? null : matches.subList(2, matches.size()),

@@ -57,22 +57,31 @@ final class TagCountTask extends EvaluationTask {
             audienceSize = audience.getCardinality();
             List<String> tags = query.tags();
             if (tags == null) {
-                addStep(() -> countPage(audience, query.fromTag()));
+                addStep(() -> countPage(audience, 0, query.fromTag()));
             } else {
                 addStep(Evaluator.startTagCounts(audience, tags), counts -> builder.addTags(tags, counts));
             }
         });
     }
 
-    private void countPage(Audience audience, @Nullable String fromTag) {
+    private void countPage(Audience audience, int prefixIndex, @Nullable String fromTag) {
+        if (prefixIndex == query.prefixes().size() || builder.getTagCount() >= query.limit()) {
+            return;
+        }
         long minCount = query.pruningDivisor() == 0 ? 0 : audienceSize / query.pruningDivisor();
         TagCounts page = Evaluator.getForCurrentThread()
-                .countTags(audience, query.prefix(), fromTag, query.limit() - builder.getTagCount(), minCount);
+                .countTags(
+                        audience,
+                        query.prefixes().get(prefixIndex),
+                        fromTag,
+                        query.limit() - builder.getTagCount(),
+                        minCount);
         builder.recordOmission(page.omittedBound());
         builder.addTags(page.tags(), page.counts());
-        if (page.nextTag() != null && builder.getTagCount() < query.limit()) {
-            addStep(() -> countPage(audience, page.nextTag()));
-        }
+        addStep(
+                page.nextTag() == null
+                        ? () -> countPage(audience, prefixIndex + 1, query.fromTag())
+                        : () -> countPage(audience, prefixIndex, page.nextTag()));
     }
 
     @Override

@@ -114,7 +114,8 @@ class RpcClientTest {
                 .start((_, call) -> call.respond(new Response.TagTotals(0, new byte[0], new long[0], 0)));
 
         List<Response> responses = new ArrayList<>();
-        Request request = new Request.CountTags(1, new Request.TagQuery("ALL", "", null, 1, null, 0), List.of(), 0);
+        Request request =
+                new Request.CountTags(1, new Request.TagQuery("ALL", List.of(""), null, 1, null, 0), List.of(), 0);
         client.sendRequest("n2", request, Long.MAX_VALUE / 2, responses::add);
         simulation.runFor(Duration.ofMillis(100));
 
@@ -143,7 +144,8 @@ class RpcClientTest {
                 .start((_, call) -> call.respond(new Response.TagTotals(0, new byte[0], new long[0], 0)));
 
         List<Response> responses = new ArrayList<>();
-        Request request = new Request.CountTags(1, new Request.TagQuery("ALL", "", null, 1, null, 0), List.of(), 0);
+        Request request =
+                new Request.CountTags(1, new Request.TagQuery("ALL", List.of(""), null, 1, null, 0), List.of(), 0);
         client.sendRequest("n2", request, Long.MAX_VALUE / 2, responses::add);
         simulation.runFor(Duration.ofSeconds(5));
         assertThat(responses).isEmpty();
@@ -164,7 +166,8 @@ class RpcClientTest {
 
     private Response sendRequest(RpcClient client) {
         CompletableFuture<Response> response = new CompletableFuture<>();
-        Request request = new Request.CountTags(1, new Request.TagQuery("ALL", "", null, 1, null, 0), List.of(), 0);
+        Request request =
+                new Request.CountTags(1, new Request.TagQuery("ALL", List.of(""), null, 1, null, 0), List.of(), 0);
         client.sendUnhedgedRequest("n2", request, Long.MAX_VALUE / 2, () -> false, false, response::complete);
         return simulation.awaitResult(response);
     }
