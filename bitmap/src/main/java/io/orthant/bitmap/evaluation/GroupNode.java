@@ -23,6 +23,8 @@ abstract class GroupNode extends Node {
     @SuppressWarnings("NullAway.Init") // Preparing the scans sets it.
     OperandTable table;
 
+    private boolean isArranged;
+
     /** No operand may be empty in the pass. */
     GroupNode(Pass pass, Operand[] operands, int count, Node[] subterms) {
         super(pass);
@@ -73,8 +75,21 @@ abstract class GroupNode extends Node {
     }
 
     @Override
+    void arrangeOperands() {
+        if (!isArranged) {
+            isArranged = true;
+            table = new OperandTable(pass, bitsets, enumerated, runs);
+            for (Node subterm : subterms) {
+                subterm.arrangeOperands();
+            }
+        }
+    }
+
+    @Override
     void prepareOwnScans() {
-        table = new OperandTable(pass, bitsets, enumerated, runs);
+        if (!isArranged) {
+            table = new OperandTable(pass, bitsets, enumerated, runs);
+        }
         for (Node subterm : subterms) {
             subterm.prepareScans();
         }
@@ -86,14 +101,16 @@ abstract class GroupNode extends Node {
     }
 
     private static Operand[] selectOperands(Operand[] operands, int count, int encoding, int otherEncoding) {
-        Operand[] selected = NO_OPERANDS;
         int selectedCount = 0;
         for (int index = 0; index < count; index++) {
+            selectedCount += operands[index].encoding == encoding || operands[index].encoding == otherEncoding ? 1 : 0;
+        }
+        Operand[] selected = selectedCount == 0 ? NO_OPERANDS : new Operand[selectedCount];
+        for (int index = 0, position = 0; position < selectedCount; index++) {
             if (operands[index].encoding == encoding || operands[index].encoding == otherEncoding) {
-                selected = selectedCount == 0 ? new Operand[count - index] : selected;
-                selected[selectedCount++] = operands[index];
+                selected[position++] = operands[index];
             }
         }
-        return selectedCount == selected.length ? selected : Arrays.copyOf(selected, selectedCount);
+        return selected;
     }
 }

@@ -131,8 +131,15 @@ final class IntersectionNode extends Node {
     }
 
     @Override
+    void arrangeOperands() {
+        for (int index = 0; index < factors.length && isScanned(); index++) {
+            factors[index].node.arrangeOperands();
+        }
+    }
+
+    @Override
     void prepareOwnScans() {
-        if (driver != null || cardinality == 0) {
+        if (!isScanned()) {
             return;
         }
         for (int index = factors.length - 1; index >= 0; index--) {
@@ -161,6 +168,10 @@ final class IntersectionNode extends Node {
             freeWidth -= width;
             rowCount *= factors[index].getSelectivity();
         }
+    }
+
+    private boolean isScanned() {
+        return driver == null && cardinality > 0;
     }
 
     /** Returns the cardinality, and writes the result to {@code target} unless that is 0. */

@@ -50,6 +50,12 @@ abstract class Node {
         workspace = pass.workspace;
     }
 
+    /**
+     * Does the part of {@link #prepareScans} that reads the tags, which are in the CPU cache right after their plan was bound. The scratch memory
+     * that it takes must stay until the last scan.
+     */
+    void arrangeOperands() {}
+
     /** Must precede scans. It takes scratch memory, so it is due again in each {@link Pass#generation}. */
     final void prepareScans() {
         if (preparedGeneration != pass.generation) {

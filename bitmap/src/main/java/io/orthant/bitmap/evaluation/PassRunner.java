@@ -116,6 +116,7 @@ final class PassRunner implements Operation {
             return;
         }
         IntersectionNode root = (IntersectionNode) binder.getResult();
+        root.arrangeOperands();
         roots.add(root);
         groupBytes += root.byteCount;
         groupOperandCount += root.operandCount;
