@@ -6,6 +6,7 @@ import io.orthant.bitmap.kernel.Bitsets;
 import io.orthant.bitmap.kernel.ValueArrays;
 import io.orthant.bitmap.memory.Native;
 import io.orthant.bitmap.storage.RangeVersion;
+import io.orthant.bitmap.storage.TagView;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -38,8 +39,11 @@ public final class Crosstab implements PassRunner.Consumer {
     /** Likewise for the last dimension that is crossed, in which a row's label is often faster to look up. */
     private final @Nullable LabelIndex[] labelIndexes = new LabelIndex[Bitsets.MAX_SPAN_TILES];
 
-    /** The result of each plan in the current span. Those of the largest dimension share one. */
+    /** The result of each plan in the current span, which is a tag's own bitset or the plan's block. */
     private final long[] results;
+
+    /** Scratch memory for the results. The plans of the largest dimension share one. */
+    private final long[] blocks;
 
     /** One tile for the intersection at each other dimension. */
     private long intersections;
@@ -67,6 +71,7 @@ public final class Crosstab implements PassRunner.Consumer {
             orderedPlans.addAll(plans.subList(dimension.firstPlanIndex, dimension.firstPlanIndex + dimension.size));
         }
         results = new long[dimensions.getLast().firstPlanIndex + 1];
+        blocks = new long[results.length];
     }
 
     /**
@@ -102,7 +107,7 @@ public final class Crosstab implements PassRunner.Consumer {
 
     @Override
     public void beginScan(Pass pass) {
-        Arrays.setAll(results, _ -> pass.workspace.allocateBitsets(Math.min(pass.spanTiles, pass.getTileCount())));
+        Arrays.setAll(blocks, _ -> pass.workspace.allocateBitsets(Math.min(pass.spanTiles, pass.getTileCount())));
         intersections = pass.workspace.allocateBitsets(dimensions.size());
         rowList = pass.workspace.allocateRows(Bitsets.BITS);
     }
@@ -110,16 +115,56 @@ public final class Crosstab implements PassRunner.Consumer {
     @Override
     public int consumeTiles(int planIndex, IntersectionNode root, int fromTile) {
         int toTile = root.pass.getSpanEnd(fromTile);
-        long result = results[Math.min(planIndex, results.length - 1)];
-        root.writeSpan(result, fromTile, toTile, Node.Candidates.ALL_ROWS);
         Dimension largest = dimensions.getLast();
+        int cellIndex = (planIndex - largest.firstPlanIndex) * largest.stride;
+        Operand tag = root.findOnlyOperand();
+        if (tag != null
+                && planIndex < largest.firstPlanIndex
+                && tag.encoding == TagView.BITSET
+                && toTile <= tag.tileCount) {
+            results[planIndex] = tag.getBitset(fromTile);
+            root.workspace.cost += (toTile - fromTile) * Costs.BITSET_TILE;
+            return toTile;
+        }
+        if (tag != null
+                && planIndex >= largest.firstPlanIndex
+                && tag.encoding == TagView.LIST
+                && tryCountingList(root.workspace, tag, cellIndex, fromTile, toTile)) {
+            return toTile;
+        }
+        int resultIndex = Math.min(planIndex, results.length - 1);
+        long result = blocks[resultIndex];
+        results[resultIndex] = result;
+        root.writeSpan(result, fromTile, toTile, Node.Candidates.ALL_ROWS);
         for (int tile = fromTile; planIndex >= largest.firstPlanIndex && tile < toTile; tile++) {
             long offset = (long) (tile - fromTile) * Bitsets.BYTES;
             ValueArrays.intersectBits(result + offset, results[0] + offset);
-            int cellIndex = (planIndex - largest.firstPlanIndex) * largest.stride;
             crossRows(root.workspace, result + offset, 0, cellIndex, tile, tile - fromTile);
         }
         return toTile;
+    }
+
+    /** Looks up the labels of the list's members in the audience, without a bitset of the list. Returns false if it has counted nothing. */
+    private boolean tryCountingList(Workspace workspace, Operand list, int cellIndex, int fromTile, int toTile) {
+        Dimension dimension = dimensions.getFirst();
+        int endTile = Math.min(toTile, list.tileCount);
+        boolean isUsable =
+                dimensions.size() == 2 && readers.isEmpty() && Costs.VALUE_TILE < dimension.size * Costs.SHARED_TILE;
+        for (int tile = fromTile; tile < endTile && isUsable; tile++) {
+            isUsable = provideIndex(workspace, dimension, tile, tile - fromTile).isUsable();
+        }
+        if (!isUsable) {
+            return false;
+        }
+        list.requestValues(workspace.prefetcher, fromTile, toTile);
+        workspace.prefetcher.loadExtents();
+        for (int tile = fromTile; tile < endTile; tile++) {
+            int count = list.filterValues(rowList, tile, results[0] + (long) (tile - fromTile) * Bitsets.BYTES);
+            provideIndex(workspace, dimension, tile, tile - fromTile)
+                    .addValueCounts(rowList, count, cells.counts, cellIndex, dimension.stride);
+        }
+        workspace.cost += Costs.TURN + list.countElements(fromTile, toTile) * Costs.VALUE;
+        return true;
     }
 
     /** Adds the bitset {@code rows} of {@code tile} to the cells that vary the dimensions from {@code depth} on. */
@@ -178,8 +223,7 @@ public final class Crosstab implements PassRunner.Consumer {
             long offset = (long) spanIndex * Bitsets.BYTES;
             for (int label = 0; label < dimension.size && labels.isUsable(); label++) {
                 long members = results[dimension.firstPlanIndex + label] + offset;
-                ValueArrays.intersectBits(members, results[0] + offset);
-                labels.addLabel(label, members, rowList);
+                labels.addLabel(label, members, results[0] + offset, rowList);
                 workspace.cost += Costs.RESULT_TILE;
             }
         }

@@ -2,7 +2,6 @@ package io.orthant.bitmap.evaluation;
 
 import io.orthant.bitmap.kernel.Bitsets;
 import io.orthant.bitmap.storage.TagView;
-import java.util.Arrays;
 
 /** The operands and subterms of a {@link Term.Group}, sorted by how they are read. */
 abstract class GroupNode extends Node {

@@ -111,6 +111,12 @@ final class IntersectionNode extends Node {
         return (int) Math.ceilDiv(pass.getTileCount(), (batchCount + 1) * pass.spanTiles) * pass.spanTiles;
     }
 
+    /** Returns the operand if this node is one operand and nothing else. */
+    @Nullable
+    Operand findOnlyOperand() {
+        return factors.length == 1 && factors[0].node instanceof UnionNode union ? union.findOnlyOperand() : null;
+    }
+
     /** Returns the cardinality in one span, or in a {@link #getBatchTiles batch}. */
     long countTiles(int fromTile, int toTile) {
         return evaluateTiles(0, fromTile, toTile, Candidates.ALL_ROWS);

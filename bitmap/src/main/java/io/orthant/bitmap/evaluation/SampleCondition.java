@@ -80,7 +80,7 @@ record SampleCondition(SampleFilter filter, boolean isEmpty) implements Conditio
         long bits = workspace.scratch.allocate(BATCH_ROWS / Byte.SIZE);
         boolean isConsecutive = dictionary.hasConsecutiveIds(firstRow / Bitsets.BITS);
         long firstId = isConsecutive ? dictionary.getId(firstRow) : firstRow;
-        int count = RowLists.expandWords(lowHalves, words, BATCH_ROWS / Long.SIZE, (int) firstId);
+        int count = RowLists.expandWords(lowHalves, words, words, BATCH_ROWS / Long.SIZE, (int) firstId);
         long highHalves = isConsecutive ? 0 : workspace.allocateRows(count);
         for (int index = 0; index < count && !isConsecutive; index++) {
             long id = dictionary.getId(Memory.getInt(lowHalves, index));

@@ -4,6 +4,7 @@ import io.orthant.bitmap.kernel.Bitsets;
 import io.orthant.bitmap.kernel.FusedPass;
 import io.orthant.bitmap.kernel.RowLists;
 import io.orthant.bitmap.kernel.ValueLists;
+import org.jspecify.annotations.Nullable;
 
 /** A union. A scan streams its bitsets, and scatters everything else into one block of scratch memory. */
 final class UnionNode extends GroupNode {
@@ -40,6 +41,15 @@ final class UnionNode extends GroupNode {
     /** Returns whether {@link #appendRows} can list the members. */
     boolean isEnumerated() {
         return bitsets.length + runs.length + subterms.length == 0;
+    }
+
+    /** Returns the bitset or the enumerated operand that this union consists of, if it has no other. */
+    @Nullable
+    Operand findOnlyOperand() {
+        if (bitsets.length + enumerated.length != 1 || runs.length + subterms.length > 0) {
+            return null;
+        }
+        return bitsets.length == 1 ? bitsets[0] : enumerated[0];
     }
 
     /** Returns the number of rows that {@link #appendRows} writes. */

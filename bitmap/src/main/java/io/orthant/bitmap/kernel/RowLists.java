@@ -62,29 +62,33 @@ public final class RowLists {
 
     /** Writes the rows of the set bits of contiguous bitsets, whose first bit stands for {@code firstRow}, and returns their count. */
     public static int expandBitsets(long rows, long bitsets, int tileCount, int firstRow) {
-        return expandWords(rows, bitsets, tileCount * Bitsets.WORDS, firstRow);
+        return expandWords(rows, bitsets, bitsets, tileCount * Bitsets.WORDS, firstRow);
     }
 
-    /** Like {@link #expandBitsets}, for a multiple of 64 words. The rows ascend, and need the padding of scratch memory. */
-    public static int expandWords(long rows, long bitsets, int wordCount, int firstRow) {
+    /** Like {@link #expandBitsets}, for the intersection of two operands with a multiple of 64 words. The rows ascend, and need the padding of scratch memory. */
+    public static int expandWords(long rows, long bitsets, long otherBitsets, int wordCount, int firstRow) {
         int count = 0;
         for (int firstWord = 0; firstWord < wordCount; firstWord += Long.SIZE) {
             long words = (bitsets + (long) firstWord * Long.BYTES) & ADDRESS_MASK;
+            long otherWords = (otherBitsets + (long) firstWord * Long.BYTES) & ADDRESS_MASK;
             long nonZeroWords = 0;
             for (int index = 0; index < Long.SIZE; index += Bitsets.SPECIES.length()) {
                 nonZeroWords |= LongVector.fromMemorySegment(
                                         Bitsets.SPECIES, ADDRESS_SPACE, words + (long) index * Long.BYTES, ORDER)
+                                .and(LongVector.fromMemorySegment(
+                                        Bitsets.SPECIES, ADDRESS_SPACE, otherWords + (long) index * Long.BYTES, ORDER))
                                 .compare(VectorOperators.NE, 0L)
                                 .toLong()
                         << index;
             }
             if (Bitsets.COMPRESSES_VECTORS && Long.bitCount(nonZeroWords) >= MIN_DENSE_WORDS) {
-                count += expandDenseWords(rows + (long) count * Integer.BYTES, words, firstRow + firstWord * Long.SIZE);
+                count += expandDenseWords(
+                        rows + (long) count * Integer.BYTES, words, otherWords, firstRow + firstWord * Long.SIZE);
                 continue;
             }
             for (; nonZeroWords != 0; nonZeroWords &= nonZeroWords - 1) {
                 int index = Long.numberOfTrailingZeros(nonZeroWords);
-                long word = Memory.getLong(words + (long) index * Long.BYTES);
+                long word = ValueArrays.getWord(words, index) & ValueArrays.getWord(otherWords, index);
                 do {
                     Memory.putInt(
                             rows,
@@ -98,11 +102,11 @@ public final class RowLists {
     }
 
     /** Expands 64 words without a branch that depends on them. */
-    private static int expandDenseWords(long rows, long words, int firstRow) {
+    private static int expandDenseWords(long rows, long words, long otherWords, int firstRow) {
         IntVector laneRows = IntVector.broadcast(INTS, firstRow).addIndex(1);
         long end = rows;
         for (int index = 0; index < Long.SIZE; index = (index + 1) & Bitsets.OFFSET_MASK) {
-            long word = ValueArrays.getWord(words, index);
+            long word = ValueArrays.getWord(words, index) & ValueArrays.getWord(otherWords, index);
             for (int lane = 0; lane < Long.SIZE; lane += INTS.length()) {
                 long bits = word >>> lane & (1L << INTS.length()) - 1;
                 laneRows.compress(VectorMask.fromLong(INTS, bits))

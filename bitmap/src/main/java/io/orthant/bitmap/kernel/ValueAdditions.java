@@ -31,10 +31,26 @@ public final class ValueAdditions {
 
     /** Adds {@code factor} times the values of one group's members, which have at most 4 bytes, to the group's sums. */
     public static void addValues(long sums, long members, long values, int width, int factor) {
-        switch (width) {
-            case Byte.BYTES -> addBytes(sums, members, values, factor);
-            case Short.BYTES -> addShorts(sums, members, values, factor);
-            default -> addInts(sums, members, values, factor);
+        long value = values;
+        for (int offset = 0; offset < ValueArrays.GROUP_BYTES; offset += Long.BYTES) {
+            long word = Memory.getLong(members + offset);
+            long sum = (sums + (long) offset * Byte.SIZE * Integer.BYTES) & ADDRESS_MASK;
+            for (int lane = 0; lane < Long.SIZE; lane += INTS.length()) {
+                long laneBits = word >>> lane & LANE_MASK;
+                long address = value & ADDRESS_MASK;
+                IntVector addends = width == Byte.BYTES
+                        ? (IntVector) ByteVector.fromMemorySegment(BYTES, ADDRESS_SPACE, address, ORDER)
+                                .convertShape(VectorOperators.B2I, INTS, 0)
+                        : width == Short.BYTES
+                                ? (IntVector) ShortVector.fromMemorySegment(SHORTS, ADDRESS_SPACE, address, ORDER)
+                                        .convertShape(VectorOperators.S2I, INTS, 0)
+                                : IntVector.fromMemorySegment(INTS, ADDRESS_SPACE, address, ORDER);
+                addends.mul(factor)
+                        .expand(VectorMask.fromLong(INTS, laneBits))
+                        .add(IntVector.fromMemorySegment(INTS, ADDRESS_SPACE, sum + (long) lane * Integer.BYTES, ORDER))
+                        .intoMemorySegment(ADDRESS_SPACE, sum + (long) lane * Integer.BYTES, ORDER);
+                value += (long) Long.bitCount(laneBits) * width;
+            }
         }
     }
 
@@ -47,59 +63,6 @@ public final class ValueAdditions {
                 IntVector.fromMemorySegment(INTS, ADDRESS_SPACE, sum + (long) lane * Integer.BYTES, ORDER)
                         .add(constant, VectorMask.fromLong(INTS, word >>> lane))
                         .intoMemorySegment(ADDRESS_SPACE, sum + (long) lane * Integer.BYTES, ORDER);
-            }
-        }
-    }
-
-    private static void addBytes(long sums, long members, long values, int factor) {
-        long value = values;
-        for (int offset = 0; offset < ValueArrays.GROUP_BYTES; offset += Long.BYTES) {
-            long word = Memory.getLong(members + offset);
-            long sum = (sums + (long) offset * Byte.SIZE * Integer.BYTES) & ADDRESS_MASK;
-            for (int lane = 0; lane < Long.SIZE; lane += INTS.length()) {
-                long laneBits = word >>> lane & LANE_MASK;
-                ((IntVector) ByteVector.fromMemorySegment(BYTES, ADDRESS_SPACE, value & ADDRESS_MASK, ORDER)
-                                .convertShape(VectorOperators.B2I, INTS, 0))
-                        .mul(factor)
-                        .expand(VectorMask.fromLong(INTS, laneBits))
-                        .add(IntVector.fromMemorySegment(INTS, ADDRESS_SPACE, sum + (long) lane * Integer.BYTES, ORDER))
-                        .intoMemorySegment(ADDRESS_SPACE, sum + (long) lane * Integer.BYTES, ORDER);
-                value += Long.bitCount(laneBits);
-            }
-        }
-    }
-
-    private static void addShorts(long sums, long members, long values, int factor) {
-        long value = values;
-        for (int offset = 0; offset < ValueArrays.GROUP_BYTES; offset += Long.BYTES) {
-            long word = Memory.getLong(members + offset);
-            long sum = (sums + (long) offset * Byte.SIZE * Integer.BYTES) & ADDRESS_MASK;
-            for (int lane = 0; lane < Long.SIZE; lane += INTS.length()) {
-                long laneBits = word >>> lane & LANE_MASK;
-                ((IntVector) ShortVector.fromMemorySegment(SHORTS, ADDRESS_SPACE, value & ADDRESS_MASK, ORDER)
-                                .convertShape(VectorOperators.S2I, INTS, 0))
-                        .mul(factor)
-                        .expand(VectorMask.fromLong(INTS, laneBits))
-                        .add(IntVector.fromMemorySegment(INTS, ADDRESS_SPACE, sum + (long) lane * Integer.BYTES, ORDER))
-                        .intoMemorySegment(ADDRESS_SPACE, sum + (long) lane * Integer.BYTES, ORDER);
-                value += (long) Long.bitCount(laneBits) * Short.BYTES;
-            }
-        }
-    }
-
-    private static void addInts(long sums, long members, long values, int factor) {
-        long value = values;
-        for (int offset = 0; offset < ValueArrays.GROUP_BYTES; offset += Long.BYTES) {
-            long word = Memory.getLong(members + offset);
-            long sum = (sums + (long) offset * Byte.SIZE * Integer.BYTES) & ADDRESS_MASK;
-            for (int lane = 0; lane < Long.SIZE; lane += INTS.length()) {
-                long laneBits = word >>> lane & LANE_MASK;
-                IntVector.fromMemorySegment(INTS, ADDRESS_SPACE, value & ADDRESS_MASK, ORDER)
-                        .mul(factor)
-                        .expand(VectorMask.fromLong(INTS, laneBits))
-                        .add(IntVector.fromMemorySegment(INTS, ADDRESS_SPACE, sum + (long) lane * Integer.BYTES, ORDER))
-                        .intoMemorySegment(ADDRESS_SPACE, sum + (long) lane * Integer.BYTES, ORDER);
-                value += (long) Long.bitCount(laneBits) * Integer.BYTES;
             }
         }
     }
