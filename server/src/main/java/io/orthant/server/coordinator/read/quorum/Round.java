@@ -50,8 +50,8 @@ final class Round {
      */
     private static final int OPEN_JOB_WEIGHT = 6;
 
-    /** Planning and checking this many ranges costs the event loop as much as a message and its reply. */
-    private static final int RANGES_PER_MESSAGE = 16;
+    /** Planning and checking this many ranges costs the event loop as much as a message and its reply. See journal/count-costs.md. */
+    private static final int RANGES_PER_MESSAGE = 8;
 
     private static final Logger LOG = LoggerFactory.getLogger(Round.class);
 
@@ -273,7 +273,9 @@ final class Round {
                 reader.view.learnRoute(route.descriptor(), route.leaderNodeId());
             }
             for (Tile candidate : candidatesByVoterNodeId.getOrDefault(nodeId, List.of())) {
-                acceptIfFresh(candidate);
+                if (tiling.overlapsGap(candidate.getInterval())) {
+                    acceptIfFresh(candidate);
+                }
             }
             for (Evaluation evaluation : result.evaluations()) {
                 Tile tile = new Tile(nodeId, evaluation);

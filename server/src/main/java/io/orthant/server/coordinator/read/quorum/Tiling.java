@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /** Disjoint accepted evaluations inside a scope, and the gaps between them (I2). */
 final class Tiling {
@@ -51,8 +52,7 @@ final class Tiling {
     }
 
     boolean overlapsGap(IdInterval interval) {
-        Map.Entry<Long, IdInterval> gap = gapsByFirstId.floorEntry(interval.lastId());
-        return gap != null && gap.getValue().lastId() >= interval.firstId();
+        return findLastGap(interval) != null;
     }
 
     /**
@@ -61,20 +61,35 @@ final class Tiling {
      */
     void addTile(Tile tile) {
         IdInterval interval = tile.getInterval();
-        if (!overlapsGap(interval) || !scope.contains(interval) || cutsTile(interval)) {
-            return;
+        IdInterval gap = findLastGap(interval);
+        if (gap != null && gap.contains(interval)) {
+            tilesByFirstId.put(interval.firstId(), tile);
+            shrinkGap(gap, interval);
+        } else if (gap != null && scope.contains(interval) && !cutsTile(interval)) {
+            tilesByFirstId
+                    .subMap(interval.firstId(), true, interval.lastId(), true)
+                    .clear();
+            tilesByFirstId.put(interval.firstId(), tile);
+            for (; gap != null; gap = findLastGap(interval)) {
+                shrinkGap(gap, interval);
+            }
         }
-        tilesByFirstId.subMap(interval.firstId(), true, interval.lastId(), true).clear();
-        tilesByFirstId.put(interval.firstId(), tile);
-        while (overlapsGap(interval)) {
-            IdInterval gap = gapsByFirstId.floorEntry(interval.lastId()).getValue();
+    }
+
+    /** Returns the last gap that overlaps {@code interval}, if any. */
+    private @Nullable IdInterval findLastGap(IdInterval interval) {
+        Map.Entry<Long, IdInterval> gap = gapsByFirstId.floorEntry(interval.lastId());
+        return gap != null && gap.getValue().lastId() >= interval.firstId() ? gap.getValue() : null;
+    }
+
+    private void shrinkGap(IdInterval gap, IdInterval covered) {
+        if (gap.firstId() < covered.firstId()) {
+            addGap(new IdInterval(gap.firstId(), covered.firstId() - 1));
+        } else {
             gapsByFirstId.remove(gap.firstId());
-            if (gap.firstId() < interval.firstId()) {
-                addGap(new IdInterval(gap.firstId(), interval.firstId() - 1));
-            }
-            if (gap.lastId() > interval.lastId()) {
-                addGap(new IdInterval(interval.lastId() + 1, gap.lastId()));
-            }
+        }
+        if (gap.lastId() > covered.lastId()) {
+            addGap(new IdInterval(covered.lastId() + 1, gap.lastId()));
         }
     }
 
