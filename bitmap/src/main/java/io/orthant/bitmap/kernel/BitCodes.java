@@ -154,7 +154,9 @@ public record BitCodes(long digits, long digitStride, int digitCount) {
         LongVector d3 = LongVector.broadcast(SPECIES, invertDigit(codeD, 3));
         LongVector d4 = LongVector.broadcast(SPECIES, invertDigit(codeD, 4));
         LongVector d5 = LongVector.broadcast(SPECIES, invertDigit(codeD, 5));
-        for (int offset = 0; offset < (tileCount & Bitsets.SPAN_MASK) * Bitsets.BYTES; offset += VECTOR_BYTES) {
+        for (int offset = 0;
+                offset < (tileCount & Bitsets.SPAN_MASK) * Bitsets.BYTES;
+                offset = (offset + VECTOR_BYTES) & Bitsets.OFFSET_MASK) {
             LongVector bits0 = LongVector.fromMemorySegment(SPECIES, ADDRESS_SPACE, digit0 + offset, ORDER);
             LongVector bits1 = LongVector.fromMemorySegment(SPECIES, ADDRESS_SPACE, digit1 + offset, ORDER);
             LongVector bits2 = LongVector.fromMemorySegment(SPECIES, ADDRESS_SPACE, digit2 + offset, ORDER);
