@@ -66,6 +66,32 @@ paths:
               schema: { type: string }
         default: { $ref: "#/components/responses/Problem" }
 
+  /v1/explain:
+    post:
+      operationId: explainCount
+      tags: [Queries]
+      summary: Show the tags that an expression matches, and the estimated cost and the class of its count
+      x-role: count
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              title: ExplainCountRequest
+              allOf:
+                - $ref: "#/components/schemas/QueryFields"
+                - type: object
+                  required: [expression]
+                  properties:
+                    expression: { $ref: "#/components/schemas/Expression" }
+      responses:
+        "200":
+          description: Success.
+          content:
+            application/json:
+              schema: { $ref: "#/components/schemas/Explanation" }
+        default: { $ref: "#/components/responses/Problem" }
+
   /v1/counts:
     post:
       operationId: countAll
@@ -1888,6 +1914,28 @@ components:
         missing_days: { $ref: "#/components/schemas/MissingDays" }
         today: { $ref: "#/components/schemas/Today" }
         min_audience_size: { $ref: "#/components/schemas/MinAudienceSize" }
+    Explanation:
+      type: object
+      required: [expression, operands, cost_class, estimated_cpu_ms, max_range_cpu_ms, range_count]
+      properties:
+        expression: { type: string, description: Without definitions and relative dates. }
+        operands:
+          type: array
+          items:
+            type: object
+            required: [operand, tags, truncated]
+            properties:
+              operand: { type: string }
+              tags: { $ref: "#/components/schemas/Names" }
+              truncated: { type: boolean, description: Whether the operand matches further tags. }
+        cost_class: { type: string, enum: [narrow, wide, bulk] }
+        estimated_cpu_ms: { type: number, description: "Over all ranges, rounded up to 0.1." }
+        max_range_cpu_ms: { type: number }
+        range_count: { type: integer }
+        unverified_tags: { $ref: "#/components/schemas/UnverifiedTags" }
+        unknown_tags: { $ref: "#/components/schemas/UnknownTags" }
+        missing_days: { $ref: "#/components/schemas/MissingDays" }
+        today: { $ref: "#/components/schemas/Today" }
     Definition:
       type: object
       required: [name, expression, description, owner, updated_at]

@@ -257,6 +257,7 @@ def test_groups(client):
     member = Client(client.url, client.security_directory, token)
     assert member.get_identity().limits.min_audience_size == 100
     assert count_users(member, "set:b") is None
+    assert member.explain_count(api.ExplainCountRequest(expression="set:b")).operands[0].tags == ["set:b"]
     assert client.delete_group(api.DeleteGroupRequest(name="team")).pending_node_ids == []
 
 

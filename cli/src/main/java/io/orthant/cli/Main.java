@@ -25,6 +25,7 @@ import io.orthant.cli.command.query.CountCommand;
 import io.orthant.cli.command.query.CountsCommand;
 import io.orthant.cli.command.query.CrosstabCommand;
 import io.orthant.cli.command.query.DefinitionsCommand;
+import io.orthant.cli.command.query.ExplainCommand;
 import io.orthant.cli.command.query.ExportCommand;
 import io.orthant.cli.command.query.OverlapCommand;
 import io.orthant.cli.command.query.TagsCommand;
@@ -73,6 +74,7 @@ public final class Main {
     private static final List<Class<?>> SUBCOMMANDS = List.of(
             DemoCommand.class,
             CountCommand.class,
+            ExplainCommand.class,
             CountsCommand.class,
             BreakdownCommand.class,
             OverlapCommand.class,

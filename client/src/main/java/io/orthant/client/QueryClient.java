@@ -10,6 +10,7 @@ import io.orthant.client.api.CrosstabResponse;
 import io.orthant.client.api.Definition;
 import io.orthant.client.api.DefinitionsResponse;
 import io.orthant.client.api.Dimension;
+import io.orthant.client.api.ExplainResponse;
 import io.orthant.client.api.ExportFormat;
 import io.orthant.client.api.ExportPlan;
 import io.orthant.client.api.Json;
@@ -140,6 +141,12 @@ public abstract sealed class QueryClient permits WriteClient {
             json.writeStringField("prefix", prefix);
             json.writeStringField("expression", expression);
         });
+    }
+
+    /** Returns the tags that an expression matches, and the estimated cost and the class of its count. It evaluates nothing. */
+    public ExplainResponse explain(String expression, QueryOptions query) {
+        return await(scan(
+                "/v1/explain", query, ExplainResponse.class, json -> json.writeStringField("expression", expression)));
     }
 
     /** Counts an audience's users in each selected tag. */

@@ -21,7 +21,8 @@ public enum Stage {
     ACKNOWLEDGEMENT,
     REPLY_QUEUE,
     OTHER,
-    RESPONSE;
+    RESPONSE,
+    REPLICAS;
 
     public String getLabel() {
         return name().toLowerCase(Locale.ROOT);

@@ -8,6 +8,8 @@ import java.util.List;
 import java.util.Locale;
 import java.util.StringJoiner;
 import java.util.function.ObjLongConsumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The critical path of one request on one node. Each stage begins where the previous one ended, so the stages add up to the
@@ -21,6 +23,9 @@ public final class Trace {
 
     private final long[] nanosByStage = new long[STAGES.length];
     private long endNanos;
+    private Stage waitStage = Stage.OTHER;
+    private @Nullable Supplier<String> waitSubject;
+    private volatile @Nullable String timeoutWait;
 
     public Trace(long startNanos) {
         endNanos = startNanos;
@@ -46,6 +51,28 @@ public final class Trace {
             endStage(STAGES[index], Math.min(endNanos + MICROSECONDS.toNanos(micros.get(index)), trip.receivedNanos()));
         }
         endStage(trip.networkStage(), trip.receivedNanos());
+    }
+
+    /** Names the stage that a timeout would interrupt from now on, and what it waits for. Only the event loop may call it. */
+    @SuppressWarnings("ReferenceEquality") // All nodes of a process share DISABLED, which must keep no subject.
+    public void beginWait(Stage stage, @Nullable Supplier<String> subject) {
+        if (this != DISABLED) {
+            waitStage = stage;
+            waitSubject = subject;
+        }
+    }
+
+    /** Ends the stage of {@link #beginWait}, unless an earlier call has. Only the event loop may call it. */
+    public void recordTimeout(long nowNanos) {
+        if (timeoutWait == null) {
+            endStage(waitStage, nowNanos);
+            timeoutWait = waitStage.getLabel() + (waitSubject == null ? "" : "(" + waitSubject.get() + ")");
+        }
+    }
+
+    /** Describes the wait that {@link #recordTimeout} has ended, or returns null. */
+    public @Nullable String findTimeoutWait() {
+        return timeoutWait;
     }
 
     /** Ends {@link Stage#REPLY_QUEUE}, and returns the times for a reply that is sent at {@code nowNanos}. */

@@ -75,6 +75,7 @@ class GroupsTest {
                             "{'expression': 'ALL', 'dimensions': ['*', '%s']}")),
             entry("GET /v1/crosstab", List.of("expression=%s&dimensions=*&dimensions=*&value=team/spend&format=csv")),
             entry("POST /v1/users/lookup", List.of("{'user_id': 0}", "{'user_id': 0, 'expression': '%s'}")),
+            entry("POST /v1/explain", List.of("{'expression': '%s'}")),
             entry("POST /v1/users", List.of("{'expression': '%s'}")),
             entry("POST /v1/export", List.of("{'expression': '%s'}")),
             entry("POST /v1/export/plan", List.of("{'expression': '%s'}")),
@@ -304,7 +305,7 @@ class GroupsTest {
         // numbers.
         Pattern smallNumber = Pattern.compile("(?<![\\w:.-])(7|49)(?![\\w:.-])|:(7|49)[,}]");
         sendReads(limited, "team/few", (request, reply) -> {
-            if (!request.contains("/v1/definitions")) {
+            if (!request.contains("/v1/definitions") && !request.contains("/v1/explain")) {
                 assertThat(reply.getText())
                         .as(request)
                         .doesNotContainPattern(smallNumber)
@@ -412,6 +413,28 @@ class GroupsTest {
                 .map(Group::name)
                 .contains("team")
                 .doesNotContain("g");
+    }
+
+    @Test
+    void explainsTheMatchesOfAllRangesAndTheClass() {
+        admin.post("/v1/updates", "{'updates': [{'op': 'add', 'tag': 'team/d:3', 'user_ids': [100000]}]}")
+                .expectSuccess();
+        JsonNode response = team.post(
+                        "/v1/explain",
+                        "{'expression': '@team/fans AND ANY(team/d:2 TO team/d:9, team/fe*, team/no)', 'allow_unknown_tags': true}")
+                .expectSuccess()
+                .getJson();
+        assertThat(response.get("expression").asText()).startsWith("(team/all) AND");
+        assertThat(response.get("operands"))
+                .map(operand -> operand.get("tags").toString().replace('"', '\''))
+                .containsExactly("['team/all']", "['team/d:2','team/d:3']", "['team/few','team/fewer']", "[]");
+        assertThat(response.get("cost_class").asText()).isEqualTo("narrow");
+        assertThat(response.get("range_count").asInt()).isEqualTo(2);
+        assertThat(team.post("/v1/explain", "{'expression': '" + "team/all OR ".repeat(1000) + "geo:FR'}")
+                        .getJson()
+                        .get("cost_class")
+                        .asText())
+                .isEqualTo("wide");
     }
 
     @Test

@@ -399,6 +399,16 @@ public final class QueryCoordinator {
                 context -> jobAdmission.runJob(job, context).thenApply(converter));
     }
 
+    /** Like {@link #submitJob}, for a job whose ranges return many names. {@code converter} runs on a worker. */
+    public <T> CompletableFuture<T> submitLargeJob(
+            CheckedJob job, ReadOptions options, Function<CheckedJob.Answer, T> converter) {
+        return submitResult(
+                true,
+                job.operands(),
+                options,
+                context -> job.run(context).thenApplyAsync(converter, context.getBulkExecutor()));
+    }
+
     private <T> CompletableFuture<T> submitResult(
             boolean isLarge,
             List<Operand> operands,

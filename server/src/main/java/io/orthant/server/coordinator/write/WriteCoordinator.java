@@ -321,6 +321,8 @@ public final class WriteCoordinator {
                 if (result.failures().isEmpty()) {
                     future.complete(result);
                 } else {
+                    options.trace().beginWait(Stage.REPLICAS, null);
+                    options.trace().recordTimeout(environment.loop().getNanoTime());
                     future.completeExceptionally(result.toException(options));
                 }
             });

@@ -18,6 +18,7 @@ import io.orthant.server.coordinator.definitions.Expansion;
 import io.orthant.server.coordinator.read.QueryCoordinator;
 import io.orthant.server.coordinator.read.context.ReadOptions;
 import io.orthant.server.coordinator.read.export.ExportPlan;
+import io.orthant.server.coordinator.read.report.Explainer;
 import io.orthant.server.coordinator.write.WriteCoordinator;
 import io.orthant.server.http.exchange.Endpoint;
 import io.orthant.server.http.exchange.Endpoint.Execution;
@@ -164,6 +165,20 @@ public final class QueryEndpoints {
                         request -> runInAllowedInterval(
                                 request,
                                 options -> request.cancelOnDisconnect(listTags(request.getParameters(), options)))),
+                Endpoint.ofApi(
+                        "/explain",
+                        Role.COUNT,
+                        Input.JSON,
+                        addQueryFields(EXPRESSION),
+                        Execution.BLOCKING,
+                        request -> runInAllowedInterval(
+                                request,
+                                options -> new RequestExpander(definitions, request)
+                                        .runQuery(
+                                                options,
+                                                expansion -> request.cancelOnDisconnect(new Explainer(queries)
+                                                        .explainCount(
+                                                                expansion.getExpression(), expansion.options()))))),
                 createExport("/users", this::listUsers, EXPRESSION, LIMIT),
                 createExport(
                         "/export", this::exportUsers, EXPRESSION, Fields.EXPORT_FORMAT, END_MARKER, Fields.VERSION),

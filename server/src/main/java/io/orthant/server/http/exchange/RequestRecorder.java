@@ -187,10 +187,15 @@ public final class RequestRecorder {
                 && endpoint.execution() != Endpoint.Execution.AUDITED
                 && acquireSlowQueryPermit()) {
             SLOW_QUERY_LOGGER.warn(
-                    "{} took {} ms: outcome={} principal={} client={} stages_ms={} parameters={}",
+                    "{} took {} ms: outcome={}{} principal={} client={} stages_ms={} parameters={}",
                     key.endpointName(),
                     TimeUnit.NANOSECONDS.toMillis(elapsedNanos),
                     key.outcome(),
+                    errorCode == ErrorCode.TIMEOUT
+                            ? " waited_in="
+                                    + Objects.requireNonNullElse(
+                                            request.getTrace().findTimeoutWait(), Stage.OTHER.getLabel())
+                            : "",
                     getPrincipalName(request),
                     request.getClientAddress(),
                     request.getTrace(),

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.orthant.bitmap.ids.IdSet;
 import io.orthant.bitmap.ids.UpdateBatch;
+import io.orthant.client.ErrorCode;
 import io.orthant.server.coordinator.read.fanout.FanOut;
 import io.orthant.server.coordinator.read.protocol.Message;
 import io.orthant.server.coordinator.read.protocol.Request;
@@ -54,6 +55,24 @@ class StageTimesTest {
                 trace -> entry.writes().update(batch, new WriteOptions(null, 0, Duration.ofSeconds(5), trace));
         assertSlowestStage(update, Stage.REPLICA_NETWORK, WriteMessages.WriteFrame.class::isInstance);
         assertSlowestStage(update, Stage.REPLICATION, message -> ReplicaMessages.TYPES.contains(message.getClass()));
+    }
+
+    @Test
+    void namesTheStageAndTheNodesOfATimeout() {
+        cluster.addUsers("a", 1, RANGE_SIZE);
+        cluster.simulation
+                .getNetwork()
+                .setInterceptor((_, _, message) ->
+                        message instanceof Message.Call ? Duration.ofSeconds(2).toNanos() : 0);
+        Trace trace = new Trace(loop.getNanoTime());
+        cluster.awaitError(
+                entry.queries()
+                        .count(
+                                "a",
+                                ReadCluster.EVERYWHERE.withTimeoutMillis(1000).withTrace(trace)),
+                ErrorCode.TIMEOUT);
+        assertThat(trace.findTimeoutWait()).matches("replicas\\(n\\d:working.*\\)");
+        assertThat(trace.toString()).containsPattern("replicas:(9..|1000)\\.");
     }
 
     private static boolean isDelegation(Record message, Request.DelegateRole role) {

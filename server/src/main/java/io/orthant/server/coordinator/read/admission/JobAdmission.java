@@ -7,6 +7,7 @@ import io.orthant.server.coordinator.read.service.ResultMemory;
 import io.orthant.server.runtime.Environment;
 import io.orthant.server.runtime.EventLoop;
 import io.orthant.server.runtime.MemoryUse;
+import io.orthant.server.trace.Stage;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -87,6 +88,7 @@ public final class JobAdmission {
             Function<ReadContext, CompletableFuture<T>> reader) {
         return CheckedJob.probeRanges(operands, context).thenCompose(probedContext -> {
             long knownFailureCount = lateFailureCount;
+            context.options().trace().beginWait(Stage.ADMISSION, null);
             return acquireLease(lease).thenCompose(_ -> {
                 if (!context.hasEnded() && lateFailureCount == knownFailureCount) {
                     return runReader(lease, probedContext, reader);

@@ -3,6 +3,7 @@ package io.orthant.server.coordinator.read.admission;
 import io.orthant.client.OrthantException;
 import io.orthant.server.coordinator.read.context.ReadContext;
 import io.orthant.server.coordinator.read.context.ReadOptions;
+import io.orthant.server.trace.Stage;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
@@ -63,6 +64,7 @@ public final class QueryTicket {
             return CompletableFuture.completedFuture(true);
         }
         isCheap = false;
+        context.options().trace().beginWait(Stage.ADMISSION, null);
         CompletableFuture<Boolean> turn = new CompletableFuture<>();
         context.services().environment().loop().execute(() -> {
             release();

@@ -21,6 +21,7 @@ import io.orthant.server.coordinator.read.service.TagTotalsBuilder;
 import io.orthant.server.placement.cluster.ClusterView;
 import io.orthant.server.placement.cluster.NodeInfo;
 import io.orthant.server.runtime.Environment;
+import io.orthant.server.trace.Stage;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -191,6 +192,7 @@ public record TagReport(
             ReadContext context, long pinId, List<Tile> tiles, Request.TagQuery pass) {
         Environment environment = context.services().environment();
         CompletableFuture<Response> response = new CompletableFuture<>();
+        context.options().trace().beginWait(Stage.EVALUATION, null);
         context.services()
                 .rpc()
                 .sendUnhedgedRequest(

@@ -160,6 +160,7 @@ public record ReadContext(
     }
 
     public OrthantException createTimeout() {
+        options.trace().recordTimeout(getNanoTime());
         return new OrthantException(
                 ErrorCode.TIMEOUT, "the query did not finish within timeout_ms=" + options.timeoutMillis());
     }

@@ -191,6 +191,7 @@ final class Batcher {
         if (queue.queries.isEmpty()) {
             queue.firstArrivalNanos = loop.getNanoTime();
         }
+        query.trace().beginWait(waitStage, null);
         queue.queries.add(query);
         queue.pacer.requestFlush();
     }

@@ -22,7 +22,7 @@ public sealed interface Computation {
                         .reduce(crosstab.hasSums() ? 1 + ReportValues.DECIMAL_LENGTH : 1, Math::multiplyExact);
             case ReadUser user ->
                 ReportValues.MATCHES_INDEX + user.expressions().size();
-            case MeasureSave _ -> 1;
+            case MeasureSave _, Explain _ -> 1;
             case ReadFence _ -> RestoreFence.getValueCount();
             case ReadCatalog _ -> 2;
             case ReadIdleTimes _ -> ReadIdleTimes.PAGE_SIZE;
@@ -110,5 +110,16 @@ public sealed interface Computation {
     record ReadCatalog(long knownVersion, boolean includesCatalog) implements Computation {
         public static final int IS_NEWER_INDEX = 0;
         public static final int VERSION_INDEX = 1;
+    }
+
+    /**
+     * One value: the estimated nanoseconds of a count. In place of tag names, a range returns up to {@code tagLimit} matches of each pattern
+     * and tag range, in the order of {@link Operand#listAll}, each list followed by an empty string.
+     */
+    record Explain(String expression, int tagLimit) implements Computation {
+        @Override
+        public List<String> expressions() {
+            return List.of(expression);
+        }
     }
 }

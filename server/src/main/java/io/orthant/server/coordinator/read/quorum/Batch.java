@@ -4,9 +4,11 @@ import io.orthant.server.coordinator.read.protocol.Job;
 import io.orthant.server.coordinator.read.protocol.JobResult;
 import io.orthant.server.coordinator.read.protocol.Scope;
 import io.orthant.server.trace.RoundTrip;
+import io.orthant.server.trace.Stage;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Queries with one scope and mode that travel together. All of them began before the batch was formed. */
@@ -43,6 +45,13 @@ public final class Batch {
 
     void setLastRoundTrip(RoundTrip trip) {
         lastRoundTrip = trip;
+    }
+
+    /** {@code subject} describes the replies that are missing. */
+    void beginWait(Supplier<String> subject) {
+        for (Query query : queries) {
+            query.trace().beginWait(Stage.REPLICAS, subject);
+        }
     }
 
     public List<Job> getJobs() {
@@ -91,6 +100,9 @@ public final class Batch {
         for (int index = 0; index < queries.size(); index++) {
             if (lastRoundTrip != null) {
                 queries.get(index).trace().addRoundTrip(lastRoundTrip);
+            }
+            if (results.get(index).status() != JobResult.Status.TIMEOUT) {
+                queries.get(index).trace().beginWait(Stage.OTHER, null);
             }
             queries.get(index).callback().accept(results.get(index));
         }

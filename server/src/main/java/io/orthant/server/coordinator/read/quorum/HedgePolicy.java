@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.StringJoiner;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Times the requests of each round, applies a {@link HedgeRule} to them, and limits its hedges. See journal/hedging.md. */
@@ -33,6 +34,8 @@ public final class HedgePolicy {
 
     /** The moving average of the rounds' medians follows a change of load within about this many rounds. */
     private static final int TYPICAL_SAMPLE_COUNT = 16;
+
+    private static final int MAX_DESCRIBED_NODE_COUNT = 10;
 
     /** A request of a round. */
     public static final class Attempt {
@@ -154,6 +157,20 @@ public final class HedgePolicy {
             return text.toString();
         }
 
+        /** Names the first nodes that owe a response. One that answers probes has the request in a queue, or is evaluating it. */
+        private String describeUnanswered() {
+            return attempts.stream()
+                    .filter(attempt -> attempt.responseNanos < 0)
+                    .map(attempt -> attempt.nodeId)
+                    .distinct()
+                    .limit(MAX_DESCRIBED_NODE_COUNT)
+                    .map(nodeId -> nodeId
+                            + (detector.isProbeOverdue(nodeId, FailureDetector.STOPPED_NANOS) || detector.isDown(nodeId)
+                                    ? ":silent"
+                                    : ":working"))
+                    .collect(Collectors.joining(","));
+        }
+
         /** Probes late nodes, stops relying on those that should be hedged, and returns whether there were any. */
         public boolean markHedges() {
             boolean hasNewHedge = false;
@@ -213,7 +230,9 @@ public final class HedgePolicy {
     }
 
     public Attempts createAttempts(Batch batch) {
-        return new Attempts(batch);
+        Attempts attempts = new Attempts(batch);
+        batch.beginWait(attempts::describeUnanswered);
+        return attempts;
     }
 
     public long getTypicalNanos() {

@@ -160,6 +160,9 @@ final class CompiledJobs {
                 }
                 case Computation.ReadUser lookup ->
                     tagNames = new ReportSteps(task, compiled.plans(), version, values, offset).addLookup(lookup);
+                case Computation.Explain explain ->
+                    tagNames = new ReportSteps(task, compiled.plans(), version, values, offset)
+                            .addExplanation(explain, compiled.operands());
                 case Computation.SuggestTags(String tag) -> tagNames = NearMatches.findInVersion(tag, version);
                 case Computation.MeasureSave _ ->
                     SaveCost.estimateHeapBytes(

@@ -10,11 +10,15 @@ import io.orthant.bitmap.expression.Expression;
 import io.orthant.bitmap.expression.ExpressionParser;
 import io.orthant.bitmap.expression.Quantity;
 import io.orthant.bitmap.ids.IdSet;
+import io.orthant.bitmap.names.TagDictionary;
 import io.orthant.bitmap.storage.RangeVersion;
 import io.orthant.server.coordinator.read.protocol.Computation;
+import io.orthant.server.coordinator.read.protocol.Operand;
 import io.orthant.server.coordinator.read.protocol.ReportValues;
 import java.math.BigDecimal;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 
 /** Adds the evaluation of a report's {@code plans} to {@code task}. It writes its result into {@code values}, from {@code offset} on. */
@@ -51,6 +55,25 @@ record ReportSteps(EvaluationTask task, List<Plan> plans, RangeVersion version, 
                         version),
                 result -> ReportValues.writeUser(result, values, offset, texts));
         return texts;
+    }
+
+    /** Returns the names of the result, which are complete once the task is. */
+    List<String> addExplanation(Computation.Explain explain, List<Operand> operands) {
+        List<String> names = new ArrayList<>();
+        task.addStep(() -> values[offset] = plans.getFirst().estimateCostNanos(version));
+        TagDictionary dictionary = version.getTagDictionary();
+        for (Operand operand : operands) {
+            if (operand.term() instanceof Expression.TagMatcher matcher) {
+                task.addStep(() -> {
+                    Arrays.stream(version.listTagIds(dictionary.selectTags(matcher)))
+                            .filter(version::hasTag)
+                            .limit(explain.tagLimit())
+                            .forEach(tagId -> names.add(new String(dictionary.getName(tagId), StandardCharsets.UTF_8)));
+                    names.add("");
+                });
+            }
+        }
+        return names;
     }
 
     private static Quantity parseQuantity(Computation computation) {
