@@ -1,8 +1,9 @@
 // Calls to the node that served this page.
 
+import { setMinAudienceSize } from "./format.js";
 import { isWellFormedProblem, isWellFormedResponse } from "./responses.js";
 
-/** @typedef {{ tag: string, count: number }} TagCount */
+/** @typedef {{ tag: string, count: number | null }} TagCount */
 /** @typedef {{ tags: TagCount[], next_tag: string | null }} TagPage */
 /** @typedef {{ name: string, expression: string, description: string, owner: string, updated_at: string }} Definition */
 /** @typedef {{ status?: number, code?: string, detail?: string, position?: number }} Problem */
@@ -44,7 +45,8 @@ export class ApiError extends Error {
  */
 export function isExpressionError(error) {
   return (
-    error instanceof ApiError && ["invalid_expression", "unknown_tag", "limit_exceeded"].includes(error.code ?? "")
+    error instanceof ApiError &&
+    ["invalid_expression", "unknown_tag", "limit_exceeded", "forbidden"].includes(error.code ?? "")
   );
 }
 
@@ -57,8 +59,12 @@ export function setToken(token) {
   }
 }
 
+export function getToken() {
+  return sessionStorage.getItem(TOKEN_KEY);
+}
+
 export function hasToken() {
-  return sessionStorage.getItem(TOKEN_KEY) !== null;
+  return getToken() !== null;
 }
 
 /**
@@ -68,7 +74,7 @@ export function hasToken() {
  * @param {AbortSignal} [signal]
  */
 export async function sendRequest(target, body, signal) {
-  const headers = new Headers(hasToken() ? { authorization: `Bearer ${sessionStorage.getItem(TOKEN_KEY)}` } : {});
+  const headers = new Headers(hasToken() ? { authorization: `Bearer ${getToken()}` } : {});
   if (clusterId !== null) {
     headers.set(CLUSTER_HEADER, clusterId);
   }
@@ -118,6 +124,9 @@ async function requestJson(target, body, signal) {
     const result = await response.json();
     if (!isWellFormedResponse(body === null ? "GET" : "POST", target, result)) {
       throw createForeignResponseError(response);
+    }
+    if (result.min_audience_size !== undefined) {
+      setMinAudienceSize(result.min_audience_size);
     }
     return result;
   } catch (error) {

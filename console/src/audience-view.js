@@ -5,7 +5,7 @@ import { ApiError, isExpressionError, postJson } from "./api.js";
 import { listTagGroups, loadBreakdown } from "./breakdown.js";
 import { createElement, describeError, getElement, setVariables } from "./dom.js";
 import { Editor } from "./editor.js";
-import { computeShare, formatCount, formatShare } from "./format.js";
+import { computeShare, formatCount, formatShareOf } from "./format.js";
 import { LatestTask } from "./latest-task.js";
 import { readLinkState, updateLinkState } from "./link-state.js";
 import { describeDates } from "./missing-days.js";
@@ -120,7 +120,11 @@ export class AudienceView {
       const { count } = response;
       const share = Math.min(1, computeShare(count, total));
       const duration = `${formatCount(performance.now() - start)} ms`;
-      this.#showCount(formatCount(count), share, `${formatShare(share)} of ${formatCount(total)} users · ${duration}`);
+      this.#showCount(
+        formatCount(count),
+        share,
+        `${count === null ? "Withheld, out" : formatShareOf(count, total)} of ${formatCount(total)} users · ${duration}`,
+      );
       this.#showMessage(HINT, null, "");
       showDates(response);
       if (this.#countedExpression === null) {

@@ -2,9 +2,9 @@
 
 import { listTags, postJson } from "./api.js";
 import { createElement, createPlaceholder, createTable, setVariables } from "./dom.js";
-import { computeShare, formatCount, formatDecimal, formatShare } from "./format.js";
+import { computeShare, formatCount, formatDecimal, formatShareOf } from "./format.js";
 
-/** @typedef {{ count: number, base_count: number, tags: { tag: string, count: number, base_count: number }[] }} Breakdown */
+/** @typedef {{ count: number | null, base_count: number, tags: { tag: string, count: number | null, base_count: number }[] }} Breakdown */
 
 const TOP_TAG_COUNT = 12;
 const MAX_GROUP_COUNT = 8;
@@ -37,8 +37,8 @@ export async function loadBreakdown(expression, prefix, selectTag, signal) {
       createElement("button", { className: "link", value: tag, title, onclick: () => selectTag(tag) }, tag),
       setVariables(bar, { share: computeShare(share, scale), baseline: computeShare(baseline, scale) }),
       formatCount(count),
-      formatShare(share),
-      createIndex(computeShare(share, baseline)),
+      formatShareOf(count, audience.count),
+      count === null ? "–" : createIndex(computeShare(share, baseline)),
     ];
   });
   const table = createTable("breakdown-table", ["Tag", "", "Users", "Share", "Index"], rows);

@@ -18,7 +18,7 @@ const MAX_COLUMN_COUNT = 50;
 export async function loadCrosstab(expression, dimensions, value, signal) {
   const request = { expression, dimensions, value: value || null };
   const response = await postJson("crosstab", request, signal);
-  /** @type {{ labels: string[][], counts: number[], sums?: string[] }} */
+  /** @type {{ labels: string[][], counts: (number | null)[], sums?: (string | null)[] }} */
   const { labels, counts, sums } = response;
   const [rowLabels, columnLabels] = labels;
   const weights = (sums ?? counts).map(Number);
@@ -30,7 +30,9 @@ export async function loadCrosstab(expression, dimensions, value, signal) {
       const cell = row * columnLabels.length + column;
       const share = Math.max(0, computeShare(weights[cell], maxWeight));
       const title = `${formatCount(counts[cell])} users in ${rowLabel} and ${columnLabel}`;
-      const text = sums === undefined ? formatCount(counts[cell]) : formatAmount(sums[cell]);
+      const sum = sums?.[cell];
+      const text =
+        sum === undefined ? formatCount(counts[cell]) : sum === null ? `${formatCount(null)} users` : formatAmount(sum);
       return setVariables(createElement("td", { title }, text), { share });
     }),
   ]);

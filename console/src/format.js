@@ -1,14 +1,30 @@
 // Number formats, in the browser's locale.
 
-export const formatCount = new Intl.NumberFormat(undefined, { maximumFractionDigits: 0 }).format;
+const formatInteger = new Intl.NumberFormat(undefined, { maximumFractionDigits: 0 }).format;
+
+/** That of the last response with one. A null count means fewer users than this. */
+let minAudienceSize = 0;
+
+/** @param {number} size */
+export function setMinAudienceSize(size) {
+  minAudienceSize = size;
+}
+
+/** @param {number | bigint | null} count */
+export function formatCount(count) {
+  return count === null ? `fewer than ${formatInteger(minAudienceSize)}` : formatInteger(count);
+}
 
 const compactFormat = new Intl.NumberFormat(undefined, { notation: "compact", maximumSignificantDigits: 3 });
 
 /**
  * Rounds only where a unit such as K shows it. Some locales have no unit for thousands.
- * @param {number | bigint} count
+ * @param {number | bigint | null} count
  */
 export function formatCompact(count) {
+  if (count === null) {
+    return `<${formatInteger(minAudienceSize)}`;
+  }
   const hasUnit = compactFormat.formatToParts(count).some(({ type }) => type === "compact");
   return hasUnit ? compactFormat.format(count) : formatCount(count);
 }
@@ -29,12 +45,21 @@ export function formatAmount(decimal) {
 const formatPercent = new Intl.NumberFormat(undefined, { style: "percent", maximumFractionDigits: 1 }).format;
 
 /**
- * Returns `part / whole`, or 0 for an empty whole.
- * @param {number} part
- * @param {number} whole
+ * Returns `part / whole`, or 0 if the whole is empty or either is withheld.
+ * @param {number | null} part
+ * @param {number | null} whole
  */
 export function computeShare(part, whole) {
-  return whole === 0 ? 0 : part / whole;
+  return part && whole ? part / whole : 0;
+}
+
+/**
+ * Shows `part / whole` as a percentage, or a dash if either is withheld.
+ * @param {number | null} part
+ * @param {number | null} whole
+ */
+export function formatShareOf(part, whole) {
+  return part === null || whole === null ? "–" : formatShare(Math.min(1, computeShare(part, whole)));
 }
 
 /**

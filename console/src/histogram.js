@@ -2,7 +2,7 @@
 
 import { postJson } from "./api.js";
 import { createElement, createPlaceholder, createTable, setVariables } from "./dom.js";
-import { computeShare, formatAmount, formatCount, formatShare } from "./format.js";
+import { computeShare, formatAmount, formatCount, formatShareOf } from "./format.js";
 
 const MAX_BUCKET_COUNT = 12;
 
@@ -29,15 +29,19 @@ export async function loadHistogram(expression, value, boundsText, signal) {
   if (response.count === 0) {
     return { query, response, content: [createPlaceholder("No user of the audience has this value.")] };
   }
-  /** @type {number[]} */
+  if (response.sum === null) {
+    const text = `The values are withheld, since ${formatCount(null)} users of the audience have one other than 0.`;
+    return { query, response, content: [createPlaceholder(text)] };
+  }
+  /** @type {(number | null)[]} */
   const counts = response.histogram ?? [response.count];
   const rows = counts.map((count, bucket) => {
     const bar = createElement("div", { className: "bar" }, createElement("span"));
     return [
       describeBucket(bounds[bucket - 1], bounds[bucket]),
-      setVariables(bar, { share: computeShare(count, Math.max(...counts)) }),
+      setVariables(bar, { share: computeShare(count, Math.max(...counts.map(Number))) }),
       formatCount(count),
-      formatShare(computeShare(count, response.count)),
+      formatShareOf(count, response.count),
     ];
   });
   const totals = [

@@ -2,7 +2,7 @@
 
 import { isExpressionError, postJson } from "./api.js";
 import { createElement, createPlaceholder, createTable, describeError, setVariables } from "./dom.js";
-import { computeShare, formatCompact, formatCount, formatShare } from "./format.js";
+import { computeShare, formatCompact, formatCount, formatShareOf } from "./format.js";
 import { listOperands } from "./syntax.js";
 
 /** More columns do not fit beside the breakdown. */
@@ -73,7 +73,7 @@ async function checkComparison(expression, signal) {
  * @param {AbortSignal} signal
  */
 async function loadTable(expression, others, signal) {
-  /** @type {{ counts: number[][] }} */
+  /** @type {{ counts: (number | null)[][] }} */
   const { counts } = await postJson("overlap", { expressions: [expression, ...others] }, signal);
   const names = ["Audience", ...others];
   const createKey = (/** @type {number} */ index) =>
@@ -86,7 +86,11 @@ async function loadTable(expression, others, signal) {
       }
       const share = computeShare(count, rowCounts[row]);
       const title = `${formatCount(count)} users are in both ${names[row]} and ${names[column]}`;
-      const cell = createElement("td", { className: share > 0.7 ? "dark" : "", title }, formatShare(share));
+      const cell = createElement(
+        "td",
+        { className: share > 0.7 ? "dark" : "", title },
+        count === null ? formatCompact(count) : formatShareOf(count, rowCounts[row]),
+      );
       return setVariables(cell, { share });
     }),
   ]);

@@ -2,8 +2,8 @@
 
 /** @typedef {(value: any) => boolean} Validator */
 
-/** @type {Validator} */
-const isCount = (value) => Number.isInteger(value) && value >= 0;
+/** A null count is withheld. @type {Validator} */
+const isCount = (value) => value === null || (Number.isInteger(value) && value >= 0);
 
 /** @type {Validator} */
 const isString = (value) => typeof value === "string";
@@ -21,7 +21,7 @@ const isTagList = createListValidator((entry) => isString(entry?.tag) && isCount
 
 /** @type {Record<string, Validator>} */
 const VALIDATORS_BY_OPERATION = {
-  "POST aggregate": ({ count, sum }) => isCount(count) && isString(sum),
+  "POST aggregate": ({ count, sum }) => isCount(count) && (sum === null || isString(sum)),
   "POST crosstab": ({ labels, counts }) =>
     createListValidator(createListValidator(isString))(labels) && createListValidator(isCount)(counts),
   "POST users/lookup": ({ known, tags }) => typeof known === "boolean" && Array.isArray(tags),
@@ -33,6 +33,8 @@ const VALIDATORS_BY_OPERATION = {
   "POST overlap": ({ counts }) => createListValidator(createListValidator(isCount))(counts),
   "GET ranges": ({ ranges }) => createListValidator((range) => isString(range?.range_id))(ranges),
   "GET tags": ({ tags, next_tag }) => isTagList(tags) && (next_tag === null || isString(next_tag)),
+  "GET sign-on": hasOnlyFields("authorization_endpoint", "client_id", "scope"),
+  "POST sign-on/token": ({ token }) => isString(token),
   "GET definitions": ({ definitions }) =>
     createListValidator((entry) => isString(entry?.name) && isString(entry.expression))(definitions),
   "POST definitions": hasOnlyFields("unknown_tags", "missing_days"),
@@ -46,6 +48,10 @@ const VALIDATORS_BY_OPERATION = {
  * @param {unknown} body
  */
 export function isWellFormedResponse(method, target, body) {
+  // Only a node says below which size it withholds a count.
+  if (/** @type {any} */ (body)?.count === null && !Object.hasOwn(Object(body), "min_audience_size")) {
+    return false;
+  }
   return body !== null && VALIDATORS_BY_OPERATION[`${method} ${target.split("?")[0]}`](body);
 }
 

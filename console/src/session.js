@@ -1,11 +1,15 @@
 // Finds out who is signed in, asking for a token if the node needs one.
 
-import { getJson, hasToken, sessionEvents, setToken } from "./api.js";
+import { getJson, getToken, hasToken, sessionEvents, setToken } from "./api.js";
 import { FormDialog } from "./dialog.js";
 import { describeError, getElement } from "./dom.js";
 import { LatestTask } from "./latest-task.js";
+import { findProvider, finishSignOn, isProviderRedirect, redirectToProvider } from "./sign-on.js";
 
 const RETRY_MILLIS = 2000;
+
+/** Starts the name of each user of the identity provider. */
+const PROVIDER_NAME_PREFIX = "oidc:";
 
 /** Chat programs and word processors put quotation marks and invisible characters around a copied token. */
 const TOKEN_PADDING = /^[\s\p{Cf}\p{Quotation_Mark}`]+|[\s\p{Cf}\p{Quotation_Mark}`]+$/gu;
@@ -13,14 +17,19 @@ const TOKEN_PADDING = /^[\s\p{Cf}\p{Quotation_Mark}`]+|[\s\p{Cf}\p{Quotation_Mar
 /** @param {(roles: string[] | null) => void} handleRoles receives null when the node refuses the token */
 export function startSession(handleRoles) {
   const signInButton = getElement("sign-in", HTMLButtonElement);
+  const signOnButton = getElement("sign-on", HTMLButtonElement);
+  const copyButton = getElement("copy-token", HTMLButtonElement);
   const showStatus = (/** @type {string} */ text, needsToken = false) => {
     getElement("session", HTMLElement).hidden = text === "";
     getElement("session-message", HTMLElement).textContent = text;
     signInButton.hidden = !needsToken;
   };
   const loadIdentity = async (/** @type {AbortSignal} */ signal) => {
-    const { name, roles, tag_prefix } = await getJson("identity", {}, signal);
-    const scope = tag_prefix ? ` · writes ${tag_prefix}*` : "";
+    const { name, roles, tag_prefix, limits } = await getJson("identity", {}, signal);
+    const scope =
+      describePrefixes("reads", limits?.read_prefixes) +
+      describePrefixes("writes", tag_prefix ? [tag_prefix] : limits?.write_prefixes);
+    copyButton.hidden = !name?.startsWith(PROVIDER_NAME_PREFIX);
     getElement("identity", HTMLElement).textContent = hasToken() ? `${name} · ${roles.join(", ")}${scope}` : "";
     getElement("sign-out", HTMLElement).hidden = !hasToken();
     showStatus("");
@@ -31,6 +40,7 @@ export function startSession(handleRoles) {
   const scheduleLoad = (/** @type {number} */ delayMillis) =>
     task.schedule(delayMillis, loadIdentity, (error) => {
       showStatus(`${describeError(error)} Retrying…`);
+      getElement("sign-out", HTMLElement).hidden = !hasToken();
       scheduleLoad(RETRY_MILLIS);
     });
   const dialog = new FormDialog("sign-in-dialog", async (signal) => {
@@ -44,14 +54,45 @@ export function startSession(handleRoles) {
     setToken(null);
     location.reload();
   });
-  sessionEvents.addEventListener("unauthenticated", () => {
+  copyButton.addEventListener("click", () => navigator.clipboard.writeText(getToken() ?? ""));
+  const requestSignIn = () => {
+    // The provider usually still has a session, and then renews a token that has expired without asking.
+    const needsRenewal = !copyButton.hidden;
+    copyButton.hidden = true;
     setToken(null);
     task.cancel();
     handleRoles(null);
     showStatus("You are not signed in.", true);
     dialog.open();
-  });
-  scheduleLoad(0);
+    findProvider()
+      .then((provider) => {
+        signOnButton.hidden = provider === null;
+        signOnButton.onclick = () => provider && redirectToProvider(provider);
+        return needsRenewal && provider ? redirectToProvider(provider) : undefined;
+      })
+      .catch((error) => dialog.showMessage(describeError(error), true));
+  };
+  sessionEvents.addEventListener("unauthenticated", requestSignIn);
+  if (isProviderRedirect()) {
+    showStatus("Signing in…");
+    finishSignOn().then(
+      () => scheduleLoad(0),
+      (error) => {
+        requestSignIn();
+        dialog.showMessage(describeError(error), true);
+      },
+    );
+  } else {
+    scheduleLoad(0);
+  }
+}
+
+/**
+ * @param {string} verb
+ * @param {string[] | undefined} prefixes
+ */
+function describePrefixes(verb, prefixes) {
+  return prefixes === undefined ? "" : ` · ${verb} ${prefixes.map((prefix) => `${prefix}*`).join(", ")}`;
 }
 
 /**

@@ -33,11 +33,12 @@ let browser;
 /** Script errors, outside requests and native dialogs, none of which may occur. */
 const incidents = [];
 
-export function runOrthant(commandArguments, input) {
+/** Uses the admin token unless there is a `token`. */
+export function runOrthant(commandArguments, input, token) {
   const env = {
     ...process.env,
     ORTHANT_URL: url,
-    ORTHANT_TOKEN_FILE: adminTokenFile,
+    ...(token === undefined ? { ORTHANT_TOKEN_FILE: adminTokenFile } : { ORTHANT_TOKEN: token }),
     ORTHANT_CA_FILE: join(directory, "security", "ca.pem"),
   };
   return execFileSync(ORTHANT, commandArguments, { env, input, encoding: "utf8", stdio: "pipe" }).trim();
@@ -107,7 +108,11 @@ export function startStoppedNodes() {
 }
 
 /** Signs in, unless `token` is null. */
-export async function openPage(fragment = "", token = readAdminToken(), { origin = url, locale = "en-US" } = {}) {
+export async function openPage(
+  fragment = "",
+  token = readAdminToken(),
+  { origin = url, locale = "en-US", providerOrigin = origin } = {},
+) {
   const context = await browser.newContext({
     ignoreHTTPSErrors: true,
     locale,
@@ -116,7 +121,11 @@ export async function openPage(fragment = "", token = readAdminToken(), { origin
   const page = await context.newPage();
   page.on("pageerror", (error) => incidents.push(error.message));
   page.on("dialog", (dialog) => incidents.push(dialog.message()));
-  page.on("request", (request) => request.url().includes(origin) || incidents.push(request.url()));
+  page.on(
+    "request",
+    (request) =>
+      [origin, providerOrigin].some((allowed) => request.url().includes(allowed)) || incidents.push(request.url()),
+  );
   await page.goto(`${origin}/${fragment}`);
   if (token !== null) {
     await submitToken(page, token);

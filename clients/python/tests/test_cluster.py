@@ -381,6 +381,25 @@ def test_replace_prefix_makes_a_file_its_whole_content(client: Client, tmp_path:
     client.drop_tag("nightly:new")
 
 
+def test_withholds_numbers_below_the_minimum_audience_size(cluster: Cluster, client: Client) -> None:
+    connection = ["--url", cluster.urls[0], "--ca-file", cluster.ca_file, "--token-file", cluster.token_file]
+    run_command("group", "set", "limited", "--role", "count", "--min-audience-size", 10, *connection)
+    token = client.create_token("member", groups=["limited"], expires_in_seconds=600)
+    withheld = orthant.FewerThan(10)
+    with Client(cluster.urls, token=token, ca_file=cluster.ca_file, timeout=30) as member:
+        with pytest.raises(orthant.SmallAudienceError, match="fewer than 10"):
+            member.count("NOT ALL")
+        assert member.count_all(["NOT ALL", b]) == [withheld, len(B)]
+        assert member.get_aggregate("NOT ALL", "set:b") == orthant.Aggregate(withheld, withheld, None, None, None, None)
+        breakdown = member.get_breakdown("NOT set:b", tags=["set:b"], base=ALL)
+        assert breakdown.tags == {"set:b": withheld}
+        assert breakdown.to_frame()["count"].isna().all()
+        table = member.get_crosstab(ALL, ["set:b; NOT ALL", "ALL"], value="set:b")
+        assert table.sums == {("set:b", "ALL"): len(B), ("NOT ALL", "ALL"): withheld}
+        assert table.to_frame()["count"].isna().tolist() == [False, True]
+        assert member.get_overlap([b, "NOT set:b"]).counts[0] == [len(B), withheld]
+
+
 def test_creates_and_revokes_a_token(cluster: Cluster, client: Client) -> None:
     limited_token = client.create_token("ana", "write", tag_prefix="ana/")
     with (

@@ -38,6 +38,7 @@ from .errors import (
     Overflow,
     OverloadedError,
     RequestTimeoutError,
+    SmallAudienceError,
     StaleFencingTokenError,
     TagIncompleteError,
     UnknownTagsWarning,
@@ -51,6 +52,7 @@ from .results import (
     Crosstab,
     Definition,
     Deletions,
+    FewerThan,
     Overlap,
     Unsuppressions,
     Update,
@@ -141,9 +143,9 @@ class Client:
         allow_unknown_tags: bool = False,
         today: date | str | None = None,
     ) -> int:
-        """Return the exact number of users that match."""
+        """Return the exact number of users that match, or raise ``SmallAudienceError`` if it is withheld."""
         fields = _encode_options(from_id, to_id, allow_unknown_tags, today)
-        return int(self._query("/v1/count", Kind.COUNT, expression=convert_to_text(expression), **fields)["count"])
+        return _require_count(self._query("/v1/count", Kind.COUNT, expression=convert_to_text(expression), **fields))
 
     def count_all(
         self,
@@ -153,10 +155,11 @@ class Client:
         to_id: int | None = None,
         allow_unknown_tags: bool = False,
         today: date | str | None = None,
-    ) -> list[int]:
+    ) -> list[int | FewerThan]:
         """Count several expressions on the same version of each range."""
         fields = _encode_options(from_id, to_id, allow_unknown_tags, today)
-        return list(self._query("/v1/counts", Kind.SCAN, expressions=_list_texts(expressions), **fields)["counts"])
+        response = self._query("/v1/counts", Kind.SCAN, expressions=_list_texts(expressions), **fields)
+        return [_read_count(response, count) for count in response["counts"]]
 
     def get_overlap(
         self,
@@ -170,7 +173,8 @@ class Client:
         """Count the pairwise intersections of expressions."""
         texts = _list_texts(expressions)
         fields = _encode_options(from_id, to_id, allow_unknown_tags, today)
-        return Overlap(texts, self._query("/v1/overlap", Kind.SCAN, expressions=texts, **fields)["counts"])
+        response = self._query("/v1/overlap", Kind.SCAN, expressions=texts, **fields)
+        return Overlap(texts, [[_read_count(response, count) for count in row] for row in response["counts"]])
 
     def get_aggregate(
         self,
@@ -190,7 +194,9 @@ class Client:
         minimum, maximum, mean = (
             Decimal(response[name]) if name in response else None for name in ("minimum", "maximum", "mean")
         )
-        return Aggregate(response["count"], Decimal(response["sum"]), minimum, maximum, mean, response.get("histogram"))
+        histogram = [_read_count(response, count) for count in response.get("histogram", [])] or None
+        count = _read_count(response, response["count"])
+        return Aggregate(count, _read_sum(response, response["sum"]), minimum, maximum, mean, histogram)
 
     def get_crosstab(
         self,
@@ -215,8 +221,10 @@ class Client:
         )
         response = self._query("/v1/crosstab", Kind.SCAN, **fields)
         cells = list(itertools.product(*response["labels"]))
-        sums = dict(zip(cells, map(Decimal, response["sums"]), strict=True)) if "sums" in response else None
-        return Crosstab(dict(zip(cells, response["counts"], strict=True)), sums)
+        counts = [_read_count(response, count) for count in response["counts"]]
+        totals = [_read_sum(response, total) for total in response.get("sums", [])]
+        sums = dict(zip(cells, totals, strict=True)) if totals else None
+        return Crosstab(dict(zip(cells, counts, strict=True)), sums)
 
     def look_up_user(
         self,
@@ -265,25 +273,28 @@ class Client:
         fields.update(base=None if base is None else convert_to_text(base), sort=sort, min_count=min_count)
         response = self._query("/v1/breakdown", Kind.SCAN, expression=convert_to_text(expression), **fields)
         rows = response["tags"]
-        counts = {row["tag"]: row["count"] for row in rows}
+        count = _read_count(response, response["count"])
+        counts = {row["tag"]: _read_count(response, row["count"]) for row in rows}
         if "base_count" not in response:
-            return Breakdown(response["count"], counts)
-        base_breakdown = Breakdown(response["base_count"], {row["tag"]: row["base_count"] for row in rows})
-        return Breakdown(response["count"], counts, base_breakdown, {row["tag"]: row.get("index") for row in rows})
+            return Breakdown(count, counts)
+        base_breakdown = Breakdown(
+            response["base_count"], {row["tag"]: _read_count(response, row.get("base_count")) for row in rows}
+        )
+        return Breakdown(count, counts, base_breakdown, {row["tag"]: row.get("index") for row in rows})
 
     def get_id_type(self) -> Literal["integer", "string"]:
         """Return the type of the cluster's user IDs."""
         cluster = self._send(Request(Kind.SCAN, "/v1/cluster", None, self._timeout))
         return "string" if cluster["id_type"] == "string" else "integer"
 
-    def list_tags(self, prefix: str = "") -> dict[str, int]:
+    def list_tags(self, prefix: str = "") -> dict[str, int | FewerThan]:
         """Return the size of every tag that starts with ``prefix``, by name."""
         prefix = _convert_name("prefix", prefix)
         parameters = {"prefix": prefix, "limit": _TAGS_PER_PAGE, "timeout_ms": _to_millis(self._timeout)}
-        counts: dict[str, int] = {}
+        counts: dict[str, int | FewerThan] = {}
         while True:
             page = self._send(Request(Kind.SCAN, f"/v1/tags?{urlencode(parameters)}", None, self._timeout))
-            counts.update((item["tag"], item["count"]) for item in page["tags"])
+            counts.update((item["tag"], _read_count(page, item["count"])) for item in page["tags"])
             if page["next_tag"] is None:
                 return counts
             parameters["from_tag"] = page["next_tag"]
@@ -519,7 +530,7 @@ class Client:
             today=_encode_date(today),
         )
         _warn_of_empty_tags(response, stacklevel=3)
-        return int(response["count"])
+        return _require_count(response)
 
     def put_definition(
         self,
@@ -647,13 +658,16 @@ class Client:
         *roles: Literal["count", "export", "write", "admin"],
         tag_prefix: str | None = None,
         allow_new_users: bool = False,
+        groups: Iterable[str] = (),
+        expires_in_seconds: int | None = None,
     ) -> str:
         """Return a new API token, which cannot be shown again.
 
         With ``tag_prefix``, it changes only tags of that prefix, and deletes no user. It then adds only known users,
-        unless ``allow_new_users`` is set.
+        unless ``allow_new_users`` is set. ``groups`` give it their rights, in place of ``roles``.
         """
-        fields = {"tag_prefix": tag_prefix, "allow_new_users": allow_new_users or None}
+        fields: dict[str, Any] = {"tag_prefix": tag_prefix, "allow_new_users": allow_new_users or None}
+        fields.update(groups=_list_tag_names(groups) or None, expires_in_seconds=expires_in_seconds)
         return str(self._run_command("/v1/admin/tokens", name=name, roles=roles, **fields)["token"])
 
     def revoke_token(self, name: str) -> list[str]:
@@ -813,6 +827,20 @@ def _encode_update(update: Update) -> dict[str, Any]:
     }
     present = {name: value for name, value in fields.items() if value is not None}
     return {**present, "user_ids": _list_ids(update.user_ids)}
+
+
+def _read_count(response: dict[str, Any], count: int | None) -> int | FewerThan:
+    return FewerThan(response["min_audience_size"]) if count is None else count
+
+
+def _read_sum(response: dict[str, Any], total: str | None) -> Decimal | FewerThan:
+    return FewerThan(response["min_audience_size"]) if total is None else Decimal(total)
+
+
+def _require_count(response: dict[str, Any]) -> int:
+    if response["count"] is None:
+        raise SmallAudienceError(response["min_audience_size"])
+    return int(response["count"])
 
 
 def _encode_options(

@@ -45,6 +45,17 @@ class Overflow:
     value: Decimal
 
 
+class SmallAudienceError(ValueError):
+    """The cluster withholds a count, since it is below ``min_audience_size`` of the caller's groups."""
+
+    def __init__(self, min_audience_size: int) -> None:
+        super().__init__(min_audience_size)
+        self.min_audience_size = min_audience_size
+
+    def __str__(self) -> str:
+        return f"the audience has fewer than {self.min_audience_size} users"
+
+
 class IncrementOverflowError(OverflowError):
     """A write is durable except for ``overflows``. Repeating it would apply its other increments twice."""
 

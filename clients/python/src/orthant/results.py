@@ -2,14 +2,41 @@
 
 from __future__ import annotations
 
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping
 from dataclasses import dataclass
 from datetime import datetime
 from decimal import Decimal
-from typing import TYPE_CHECKING, Any, Literal, SupportsFloat, SupportsIndex
+from typing import TYPE_CHECKING, Any, Literal, SupportsFloat, SupportsIndex, TypeVar
 
 if TYPE_CHECKING:
     import pandas
+
+_T = TypeVar("_T")
+
+
+@dataclass(frozen=True)
+class FewerThan:
+    """Stands for a number that is withheld, since it concerns fewer users than the caller's minimum audience size.
+
+    It supports no arithmetic, and becomes a missing value in a data frame.
+    """
+
+    min_audience_size: int
+
+    def __str__(self) -> str:
+        return f"fewer than {self.min_audience_size}"
+
+
+def _to_optional(value: _T | FewerThan) -> _T | None:
+    return None if isinstance(value, FewerThan) else value
+
+
+def _to_series(values: Mapping[Any, int | FewerThan]) -> pandas.Series[Any]:
+    import pandas
+
+    counts = {key: _to_optional(value) for key, value in values.items()}
+    series: pandas.Series[Any] = pandas.Series(counts, dtype="Int64" if None in counts.values() else "int64")
+    return series
 
 
 @dataclass(frozen=True)
@@ -72,8 +99,8 @@ class Breakdown:
     percent of its share of the base, or None if that is undefined.
     """
 
-    count: int
-    tags: dict[str, int]
+    count: int | FewerThan
+    tags: dict[str, int | FewerThan]
     base: Breakdown | None = None
     indexes: dict[str, float | None] | None = None
 
@@ -84,10 +111,10 @@ class Breakdown:
         """
         import pandas
 
-        counts = pandas.Series(self.tags, dtype="int64").rename_axis("tag")
-        frame = pandas.DataFrame({"count": counts, "share": counts / max(1, self.count)})
+        counts = _to_series(self.tags).rename_axis("tag")
+        frame = pandas.DataFrame({"count": counts, "share": counts / (_to_optional(self.count) or 1)})
         if self.base is not None:
-            frame["base_count"] = pandas.Series(self.base.tags, dtype="int64")
+            frame["base_count"] = _to_series(self.base.tags)
             frame["index"] = pandas.Series(self.indexes, dtype="float64")
         return frame
 
@@ -96,26 +123,29 @@ class Breakdown:
 class Aggregate:
     """The values of ``count`` users. ``histogram`` counts those below the first bound, and then from each bound on."""
 
-    count: int
-    sum: Decimal
+    count: int | FewerThan
+    sum: Decimal | FewerThan
     minimum: Decimal | None
     maximum: Decimal | None
     mean: Decimal | None
-    histogram: list[int] | None
+    histogram: list[int | FewerThan] | None
 
 
 @dataclass(frozen=True)
 class Crosstab:
     """The count and the sum of each cell, by its label in each dimension."""
 
-    counts: dict[tuple[str, ...], int]
-    sums: dict[tuple[str, ...], Decimal] | None
+    counts: dict[tuple[str, ...], int | FewerThan]
+    sums: dict[tuple[str, ...], Decimal | FewerThan] | None
 
     def to_frame(self) -> pandas.DataFrame:
         """Return one row per cell, indexed by its labels. Needs pandas."""
         import pandas
 
-        return pandas.DataFrame({"count": self.counts, **({} if self.sums is None else {"sum": self.sums})})
+        frame = pandas.DataFrame({"count": _to_series(self.counts)})
+        if self.sums is not None:
+            frame["sum"] = pandas.Series({cell: _to_optional(total) for cell, total in self.sums.items()})
+        return frame
 
 
 @dataclass(frozen=True)
@@ -134,10 +164,11 @@ class Overlap:
     """Pairwise intersections: ``counts[i][j]`` users match both ``expressions[i]`` and ``expressions[j]``."""
 
     expressions: list[str]
-    counts: list[list[int]]
+    counts: list[list[int | FewerThan]]
 
     def to_frame(self) -> pandas.DataFrame:
         """Return the matrix, labelled by expression. Needs pandas."""
         import pandas
 
-        return pandas.DataFrame(self.counts, index=self.expressions, columns=self.expressions)
+        rows = [[_to_optional(count) for count in row] for row in self.counts]
+        return pandas.DataFrame(rows, index=self.expressions, columns=self.expressions)
