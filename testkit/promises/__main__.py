@@ -13,15 +13,14 @@ from backups import BackupClient, check_backups
 from checker import check_history, find_missing_checks, list_required_checks
 from cluster import Cluster, ClusterLauncher, wait_for_recovery
 from faults import FaultInjector
-from history import CELLS, Fault
+from history import Fault
 from isolation import IsolationCheck, request_outage
 from population_checker import check_population
 from split_races import race_with_splits
 from staged_races import StagedRaces
 from token_changes import TokenCheck
-from transport import send_request
 from user_ids import ID_KINDS
-from workload import Workload
+from workload import Workload, list_range_bounds
 from writers import Session
 
 MAX_PRINTED_VIOLATIONS_PER_PROMISE = 8
@@ -67,13 +66,6 @@ def run_workload(arguments: argparse.Namespace, workload: Workload, cluster: Clu
         race_with_splits(session)
     workload.stop_clients()
     return range_bounds or list_range_bounds(session)
-
-
-def list_range_bounds(session: Session) -> list[int]:
-    # The controller's listing may lag, so the bounds of all nodes are combined.
-    listings = (send_request(url, "/v1/ranges") for url in session.urls)
-    ranges = [entry for listing in listings if listing.status == 200 for entry in listing.parse_json()["ranges"]]
-    return sorted({entry["from_id"] for entry in ranges}) or CELLS
 
 
 def check_local_clusters(arguments: argparse.Namespace, session: Session) -> list[int]:

@@ -60,7 +60,8 @@ class RestoreCheck:
         self.backup = backup
         self.session = replace(source, urls=[node.url for node in cluster.nodes], stop_event=threading.Event())
         self.history = source.history
-        self.body = {"name": backup.name, "timeout_ms": 15_000}
+        # The reads are compared with the time of the backup. audience_check.py restores with the later erasures.
+        self.body = {"name": backup.name, "timeout_ms": 15_000, "skip_erasures": True}
         self.new_tag = source.prefix + "during-restore"
         self.executor = ThreadPoolExecutor(2)
         self.has_started = threading.Event()

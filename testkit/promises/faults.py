@@ -10,7 +10,7 @@ from contextlib import contextmanager
 from cluster import Cluster, Node
 from history import Comparison, Fault
 from isolation import FAULT_SECONDS, IsolationCheck
-from transport import send_request, send_until_success
+from transport import send_request, send_until_success, wait_until
 from workload import Workload
 
 # After this long the controller rebuilds a silent node's replicas (docs/operations.md).
@@ -26,6 +26,7 @@ class FaultInjector:
         self.faults: dict[str, Callable[[list[Node]], None]] = {
             "kill": lambda nodes: self.restart_nodes(nodes[:1]),
             "kill_all": self.restart_nodes,
+            "kill_in_turn": self.restart_in_turn,
             "pause": self.pause_node,
             "partition": lambda nodes: self.cut_links((nodes[:2], nodes[2:]), (nodes[2:], nodes[:2])),
             "cut_outgoing": lambda nodes: self.cut_links((nodes[:1], nodes[1:])),
@@ -39,7 +40,7 @@ class FaultInjector:
         if cluster.uses_tmpfs:
             self.faults["full_disk"] = self.fill_disk
 
-    def inject_faults(self, duration_seconds: float, names: list[str] | None) -> None:
+    def inject_faults(self, duration_seconds: float, names: list[str] | None, pause_seconds: float = 1) -> None:
         deadline = time.monotonic() + duration_seconds
         pending: list[str] = []
         while time.monotonic() < deadline:
@@ -57,7 +58,7 @@ class FaultInjector:
                     self.history.events.append(Comparison("errors", description, time.monotonic(), exit_code, None))
                     node.start_process()
             self.cluster.wait_for_recovery()
-            time.sleep(1)
+            time.sleep(pause_seconds)
 
     def restart_nodes(self, nodes: list[Node]) -> None:
         for node in nodes:
@@ -66,6 +67,14 @@ class FaultInjector:
         for node in nodes:
             node.kill_process()
             node.start_process()
+
+    def restart_in_turn(self, nodes: list[Node]) -> None:
+        """Ranges of both nodes need the vote of the first while it loads its tags."""
+        self.restart_nodes(nodes[:1])
+        nodes[1].kill_process()
+        wait_until(lambda: send_request(nodes[0].url, "/readyz").status == 200, 90, f"{nodes[0].url} to be ready")
+        time.sleep(FAULT_SECONDS)
+        nodes[1].start_process()
 
     def pause_node(self, nodes: list[Node]) -> None:
         nodes[0].send_signal(signal.SIGSTOP)

@@ -159,7 +159,7 @@ class Population:
         previous: dict[str, int] = {}
         for version in self.versions:
             state = version.state
-            masks = {"ALL": state.known, "suppressed": state.suppressed} | {tag: state.get_members(tag) for tag in TAGS}
+            masks = dict.fromkeys(previous, 0) | {"ALL": state.known, "suppressed": state.suppressed} | state.tags
             changes = {name: f"{mask:x}" for name, mask in masks.items() if mask != previous.get(name, 0)}
             attempts = [
                 [start, end, f"{durable:x}", f"{unknown:x}"] for start, end, durable, unknown in version.attempts
@@ -168,5 +168,6 @@ class Population:
             previous = masks
         for each in self.observations:
             members = None if each.members is None else f"{each.members:x}"
-            fields = {"expression": each.expression.text, "scope": f"{each.scope:x}", "members": members}
+            scope = None if each.scope == self.all_users else f"{each.scope:x}"
+            fields = {"expression": each.expression.text, "scope": scope, "members": members}
             print(json.dumps({"type": "Observation", **vars(each), **fields}), file=file)

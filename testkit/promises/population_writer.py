@@ -177,7 +177,6 @@ class PopulationWriter:
         """Retries while an outcome is unknown. A write that some ranges rejected may stay partial for good."""
         previous = self.state
         self.population.versions.append(version)
-        changed_tags = [tag for tag in TAGS if previous.get_members(tag) != version.state.get_members(tag)]
         durable_users = unknown_users = 0
         while True:
             response = send_attempt({"timeout_ms": random.choice(TIMEOUTS_MS)})
@@ -185,8 +184,7 @@ class PopulationWriter:
             version.attempts.append(attempt)
             durable_users |= attempt.durable_users
             unknown_users |= attempt.unknown_users
-            # A read directly after the response is the most likely one to contradict it.
-            self.reader.read_tag(random.choice(self.session.urls), random.choice(changed_tags or TAGS))
+            self.read_after_write(previous)
             if self.session.history.record_response(version.description, response):
                 self.session.history.record_coverage(version.description)
                 return response
@@ -195,6 +193,11 @@ class PopulationWriter:
                 return response
             if self.session.stop_event.wait(0.05):
                 return response
+
+    def read_after_write(self, previous: State) -> None:
+        """A read directly after the response is the most likely one to contradict it."""
+        changed_tags = [tag for tag in TAGS if previous.get_members(tag) != self.state.get_members(tag)]
+        self.reader.read_tag(random.choice(self.session.urls), random.choice(changed_tags or TAGS))
 
     def classify_attempt(self, response: Response) -> Attempt:
         failed_users = unknown_users = 0

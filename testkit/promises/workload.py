@@ -14,7 +14,7 @@ from population_writer import PopulationWriter
 from readers import REGISTER_ENDPOINTS, Reader
 from retention import RetentionClient
 from roaring import CHUNK_SIZE
-from transport import send_until_success
+from transport import send_request, send_until_success
 from user_ids import generate_populations
 from writers import WRITER_TYPES, RegisterWriter, Session
 
@@ -127,6 +127,13 @@ class Workload:
         read_suppressed_users(self.session, self.session.urls[0])
         for client in self.retention_clients:
             client.wait_for_expiry()
+
+
+def list_range_bounds(session: Session) -> list[int]:
+    # The controller's listing may lag, so the bounds of all nodes are combined.
+    listings = (send_request(url, "/v1/ranges") for url in session.urls)
+    ranges = [entry for listing in listings if listing.status == 200 for entry in listing.parse_json()["ranges"]]
+    return sorted({entry["from_id"] for entry in ranges}) or CELLS
 
 
 def read_everything(session: Session, url: str, backup_times: tuple[float, float] | None = None) -> None:
