@@ -10,6 +10,7 @@ import io.orthant.bitmap.ids.IdSet;
 import io.orthant.bitmap.ids.StringId;
 import io.orthant.bitmap.ids.UpdateBatch;
 import io.orthant.bitmap.ids.UpdateBatch.Kind;
+import io.orthant.server.ExpectedToFail;
 import io.orthant.server.replica.range.LocalReplica;
 import io.orthant.server.replica.range.Operation;
 import io.orthant.server.replica.range.Outcome;
@@ -27,7 +28,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Deleted data that no segment file holds must leave the log within an hour too. */
 class ErasureTest extends ReplicaHostFixture {
@@ -98,7 +98,7 @@ class ErasureTest extends ReplicaHostFixture {
     }
 
     @Test
-    @ExpectedToFail(value = "records expire in the order of their operations", withExceptions = AssertionError.class)
+    @ExpectedToFail(reason = "records expire in the order of their operations", message = "files after an hour.*wal-")
     void nameOfADroppedTagLeavesTheLogWhileAnEarlierReplaceIsOpen() {
         applyOperation(new Operation.ChangeTags(new TagStep.Stage(1, new TagOperation.Replace(TagSet.ofName("open")))));
         applyOperation(new Operation.ChangeTags(new TagStep.Stage(2, new TagOperation.Drop(TagSet.ofName(SECRET)))));

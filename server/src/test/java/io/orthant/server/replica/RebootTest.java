@@ -7,6 +7,7 @@ import io.orthant.bitmap.evaluation.Evaluator;
 import io.orthant.client.ErrorCode;
 import io.orthant.client.FailedRange;
 import io.orthant.client.OrthantException;
+import io.orthant.server.ExpectedToFail;
 import io.orthant.server.replica.store.SegmentFiles;
 import io.orthant.server.runtime.AnchorStore;
 import io.orthant.server.simulated.ReplicaData;
@@ -18,7 +19,6 @@ import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Reboots after which no reachable node has evidence of a rollback. {@link #stopNode} clears the machine's memory. */
 class RebootTest extends ReplicaHostFixture {
@@ -151,14 +151,18 @@ class RebootTest extends ReplicaHostFixture {
     }
 
     @Test
-    @ExpectedToFail(value = "nothing outside the disk survives the reboot", withExceptions = AssertionError.class)
+    @ExpectedToFail(
+            reason = "nothing outside the disk survives the reboot",
+            message = "expected: null.*but was: Attestation")
     void onlyReplicaRefusesToServeFromARolledBackDisk() {
         changeMembers(0, "n1");
         assertRollbackIsDetected(List.of("n1"));
     }
 
     @Test
-    @ExpectedToFail(value = "nothing outside the disks survives the reboots", withExceptions = AssertionError.class)
+    @ExpectedToFail(
+            reason = "nothing outside the disks survives the reboots",
+            message = "expected: null.*but was: Attestation")
     void replicasRefuseToServeFromDisksThatWereRolledBackTogether() {
         assertRollbackIsDetected(MEMBER_NODE_IDS);
     }
@@ -187,7 +191,7 @@ class RebootTest extends ReplicaHostFixture {
     }
 
     @Test
-    @ExpectedToFail(value = "the start equals a plain restart", withExceptions = AssertionError.class)
+    @ExpectedToFail(reason = "the start equals a plain restart", message = "expected: null.*but was: Attestation")
     void replicaRefusesToServeAfterARollbackOfDiskAndMemory() {
         simulation.runFor(Duration.ofSeconds(3));
         killNode("n3");
@@ -209,7 +213,9 @@ class RebootTest extends ReplicaHostFixture {
 
     /** With its anchor, the old disk appears to the other voter like a replaced machine that still runs. */
     @Test
-    @ExpectedToFail(value = "the start equals the replacement of one disk", withExceptions = AssertionError.class)
+    @ExpectedToFail(
+            reason = "the start equals the replacement of one disk",
+            message = "expected: null.*but was: Attestation")
     void runningOldDiskAndEmptyDiskOfTwoVotersRefuseToServe() {
         assertOldAndEmptyDiskRefuseToServe(true);
     }

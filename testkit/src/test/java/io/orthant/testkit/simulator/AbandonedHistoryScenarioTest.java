@@ -11,6 +11,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.orthant.bitmap.IdInterval;
 import io.orthant.bitmap.ids.IdSet;
 import io.orthant.raft.RaftMessage.Diverged;
+import io.orthant.server.ExpectedToFail;
 import io.orthant.server.coordinator.read.context.ReadOptions;
 import io.orthant.server.node.NodeCore;
 import io.orthant.server.recovery.RecoveryOptions;
@@ -36,7 +37,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A recovery excludes n1 although the disk of n2 was rolled back. Later n1 returns with the lost entries. */
 class AbandonedHistoryScenarioTest {
@@ -248,11 +248,11 @@ class AbandonedHistoryScenarioTest {
     /** To n1 and n4, this is an ordinary restart beside two nodes that are down (docs/guarantees.md). */
     @Test
     @ExpectedToFail(
-            value = "a majority must serve while the other nodes are down",
-            withExceptions = AssertionError.class)
+            reason = "a majority must serve while the other nodes are down",
+            message = "users of the lost half.*expected: null")
     void lostRightHalfWithAMajorityAnswersNoReadWhileNoSurvivorIsReachable() {
         startLostRightHalfWhileSurvivorsArePaused();
-        assertThat(findUsers("n1", RIGHT_HALF)).isNull();
+        assertThat(findUsers("n1", RIGHT_HALF)).as("users of the lost half").isNull();
     }
 
     /**

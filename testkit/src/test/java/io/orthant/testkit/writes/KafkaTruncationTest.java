@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.orthant.kafka.GroupSeeker.Target;
+import io.orthant.server.ExpectedToFail;
 import io.orthant.testkit.cluster.Waits;
-import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -23,7 +23,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A consumer stops if the log before its offsets is no longer the one that the group has read. */
 class KafkaTruncationTest extends KafkaTestBase {
@@ -175,27 +174,15 @@ class KafkaTruncationTest extends KafkaTestBase {
 
     /** The group has never read these records, so it cannot tell them from those of a restored log. */
     @Test
-    @ExpectedToFail(withExceptions = FalseRestoreException.class)
+    @ExpectedToFail(
+            reason = "the consumer reports a restore of the log",
+            message = "offset 2 of undeleted_crashed\\S*-0 holds a record that was not there")
     void consumerRunsOnAfterAnUndoneDeletion() throws Exception {
         String topic = createLogWithRecordsAtDeletedOffsets("undeleted_crashed");
 
-        try {
-            ingestToEnd(topic);
-        } catch (IOException e) {
-            assertThat(e).hasMessageContaining("offset 2 of " + topic + "-0 holds a record that was not there");
-            throw new FalseRestoreException(e);
-        }
+        ingestToEnd(topic);
 
         assertThat(listUsers(topic)).containsExactly(3);
-    }
-
-    /** The consumer has reported a restore of a Kafka log that was not restored. */
-    private static final class FalseRestoreException extends Exception {
-        private static final long serialVersionUID = 1;
-
-        FalseRestoreException(IOException cause) {
-            super(cause);
-        }
     }
 
     /** The result stands for the log after a crash that undid the deletion, or after a restore and new writes. */

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.management.ThreadMXBean;
 import io.orthant.bitmap.expression.TagSet;
+import io.orthant.server.ExpectedToFail;
 import io.orthant.server.coordinator.read.fanout.FanOut;
 import io.orthant.server.coordinator.tags.TagCoordinator;
 import io.orthant.server.coordinator.write.protocol.WriteOptions;
@@ -16,7 +17,6 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class DropCostTest {
     private static final long DELAY_NANOS = 5_000_000;
@@ -53,22 +53,30 @@ class DropCostTest {
     }
 
     @Test
-    @ExpectedToFail(value = "every range logs every name of a drop", withExceptions = AssertionError.class)
+    @ExpectedToFail(
+            reason = "every range logs every name of a drop",
+            message = "bytes sent with more ranges.*to be less than")
     void dropOfLongNamesSendsNoCopyOfThemPerRange() {
         TagSet targets = new TagSet(
                 IntStream.range(0, 4000).mapToObj("%0250d"::formatted).toList(), List.of());
         Function<TagCoordinator, CompletableFuture<?>> drop = tags -> tags.dropTags(targets, WRITE);
 
-        assertThat(measureSentBytes(12, drop)).isLessThan(2 * measureSentBytes(3, drop));
+        assertThat(measureSentBytes(12, drop))
+                .as("bytes sent with more ranges")
+                .isLessThan(2 * measureSentBytes(3, drop));
     }
 
     @Test
-    @ExpectedToFail(value = "every range logs every name of a drop", withExceptions = AssertionError.class)
+    @ExpectedToFail(
+            reason = "every range logs every name of a drop",
+            message = "bytes sent with more ranges.*to be less than")
     void dropOfARetentionRuleSendsNoCopyOfItsNamesPerRange() {
         Function<TagCoordinator, CompletableFuture<?>> drop =
                 tags -> tags.dropIdleTags(TARGETS, 1, () -> CompletableFuture.completedFuture(true), WRITE);
 
-        assertThat(measureSentBytes(12, drop)).isLessThan(2 * measureSentBytes(3, drop));
+        assertThat(measureSentBytes(12, drop))
+                .as("bytes sent with more ranges")
+                .isLessThan(2 * measureSentBytes(3, drop));
     }
 
     /** Returns the bytes that three nodes exchange during {@code drop}, whose tags no range contains. */

@@ -14,6 +14,7 @@ import io.orthant.client.api.CountsResponse;
 import io.orthant.client.api.ExportFormat;
 import io.orthant.client.api.TagCount;
 import io.orthant.client.api.TagSelection;
+import io.orthant.server.ExpectedToFail;
 import io.orthant.server.coordinator.read.context.ReadOptions;
 import io.orthant.server.coordinator.read.context.ReadVersion;
 import io.orthant.server.coordinator.read.export.ExportPlan;
@@ -42,7 +43,6 @@ import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -50,7 +50,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** In each of four ranges, "old" and "target" have one user, and "new" has two others. */
 class TagVersionsInReadsTest {
@@ -222,8 +221,8 @@ class TagVersionsInReadsTest {
 
     @Test
     @ExpectedToFail(
-            value = "ranges keep no replaced copy of a tag for a plan",
-            withExceptions = CompletionException.class)
+            reason = "ranges keep no replaced copy of a tag for a plan",
+            message = "conflict: tag .target. was saved, replaced or dropped")
     void anExportByPartsOutlastsASave() throws IOException {
         startCluster(false);
         ExportPlan plan = simulation.awaitResult(queries.planExport("target", EVERYWHERE));

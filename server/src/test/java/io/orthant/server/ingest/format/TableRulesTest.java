@@ -9,6 +9,7 @@ import io.orthant.bitmap.ids.IdSets;
 import io.orthant.bitmap.ids.UpdateBatch;
 import io.orthant.client.api.IdType;
 import io.orthant.client.api.TableColumns;
+import io.orthant.server.ExpectedToFail;
 import io.orthant.server.ingest.batch.IdScheme;
 import io.orthant.server.ingest.batch.ImportBatch;
 import io.orthant.server.ingest.batch.InvalidImportException;
@@ -32,7 +33,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The rules for the shape of a row, the value of a cell, removals in ignored columns, and the shape of string IDs. */
 class TableRulesTest {
@@ -244,7 +244,9 @@ class TableRulesTest {
     }
 
     @Test
-    @ExpectedToFail(value = "a last row without a line end is ordinary", withExceptions = AssertionError.class)
+    @ExpectedToFail(
+            reason = "a last row without a line end is ordinary",
+            message = "Expecting code to raise a throwable")
     void refusesALastRowThatIsCutInsideItsLastField() {
         assertThatThrownBy(() -> readPairs("user_id,city\n1,Berlin\n2,Ber", null, CITY, IdType.INTEGER))
                 .isInstanceOf(InvalidImportException.class);
@@ -252,22 +254,24 @@ class TableRulesTest {
 
     @Test
     @ExpectedToFail(
-            value = "only other cells tell a list from a name with a comma",
-            withExceptions = AssertionError.class)
+            reason = "only other cells tell a list from a name with a comma",
+            message = "Expecting code to raise a throwable")
     void refusesAListWhoseItemsOccurInNoOtherCell() {
         assertThatThrownBy(() -> readPairs(formatColumn("city", "golf,ski/polo"), null, CITY, IdType.INTEGER))
                 .hasMessageContaining("is a list");
     }
 
     @Test
-    @ExpectedToFail(value = "0 is a valid ID", withExceptions = AssertionError.class)
+    @ExpectedToFail(reason = "0 is a valid ID", message = "Expecting code to raise a throwable")
     void refusesTheHeaderOfAnUnnamedPandasSeries() {
         assertThatThrownBy(() -> readPairs("0\n1001\n1002\n", "a", TableColumns.DEFAULT, IdType.INTEGER))
                 .isInstanceOf(InvalidImportException.class);
     }
 
     @Test
-    @ExpectedToFail(value = "only known names and words mark a removal", withExceptions = AssertionError.class)
+    @ExpectedToFail(
+            reason = "only known names and words mark a removal",
+            message = "Expecting code to raise a throwable")
     void refusesARemovalInUnknownWords() {
         assertThatThrownBy(() -> readPairs("user_id,in_audience\n1,false\n", "a", TableColumns.DEFAULT, IdType.INTEGER))
                 .hasMessageContaining("suggests a removal");
