@@ -126,14 +126,17 @@ class RetainedTagsTest {
     @Test
     void keepsTheUnsavedEditsOfAColdTagAndCountsThemOnceTheyAreSaved() throws IOException {
         store.evictTags(Long.MAX_VALUE);
+        for (int index = 0; index < 20_000; index++) {
+            apply(store, Kind.REMOVE, "audience", 2L * index);
+        }
         assertThat(store.getVersion().isCold(TagKey.of("audience"))).isTrue();
         RangeVersion retained = retainAudience();
         assertThat(measureOwnBytes(retained)).isLessThan(10_000);
 
         Stores.finishCheckpoint(store, store.beginCheckpoint(false), 0);
 
-        assertThat(measureOwnBytes(retained)).isGreaterThan(4_096);
-        assertThat(count(retained, "audience")).isEqualTo(MEMBER_COUNT + 2);
+        assertThat(measureOwnBytes(retained)).isGreaterThan(20_000 * Long.BYTES);
+        assertThat(count(retained, "audience")).isEqualTo(MEMBER_COUNT + 2 - 20_000);
     }
 
     @Test

@@ -2,12 +2,14 @@ package io.orthant.server.replica;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.micrometer.core.instrument.Timer;
 import io.orthant.bitmap.expression.TagSet;
 import io.orthant.bitmap.ids.IdSet;
 import io.orthant.bitmap.ids.UpdateBatch;
 import io.orthant.bitmap.ids.UpdateBatch.Kind;
 import io.orthant.bitmap.rows.RowDictionary;
 import io.orthant.server.replica.protocol.ReplicaMessages.LimitReport;
+import io.orthant.server.replica.protocol.ReplicaMessages.StateDigestReport;
 import io.orthant.server.replica.range.DiskLevel;
 import io.orthant.server.replica.range.Operation;
 import io.orthant.server.replica.range.Outcome;
@@ -149,20 +151,38 @@ class TagLimitTest extends AdmissionFixture {
 
         // Each fork of a version has its own row dictionary.
         Set<RowDictionary> rowDictionaries = new HashSet<>();
+        Set<Record> digestReports = new HashSet<>();
+        simulation.getNetwork().setRewriter((senderNodeId, _, message) -> {
+            if (senderNodeId.equals("n3") && message instanceof StateDigestReport report && report.rangeId() == 0) {
+                digestReports.add(report);
+            }
+            return message;
+        });
+        long earlierCheckpointCount = countCheckpoints("n3");
 
         for (int step = 1; step <= 3_000; step++) {
             startOperation("n1", 0, createUpdate(Kind.ADD, "new:", step, 1));
             simulation.runFor(Duration.ofMillis(step % 200 == 0 ? 100 : 1));
-            if (step % 200 == 0) {
+            if (step == 1 || step % 200 == 0) {
                 rowDictionaries.add(
                         ReplicaData.getData(hosts.get("n3").findReplica(0)).getDictionary());
             }
         }
+        simulation.runFor(Duration.ofMillis(500));
 
         assertThat(ReplicaData.getData(hosts.get("n3").findReplica(0)).listKeys("new:"))
                 .hasSize(3_000);
-        // One checkpoint, and the comparison of digests that starts once a minute, may each cause a fork.
-        assertThat(rowDictionaries).hasSizeLessThanOrEqualTo(3);
+        // Only a checkpoint, or the comparison of digests that starts once a minute, may cause a fork.
+        long checkpointCount = countCheckpoints("n3") - earlierCheckpointCount;
+        assertThat(checkpointCount).isLessThanOrEqualTo(1);
+        assertThat(digestReports).hasSizeLessThanOrEqualTo(1);
+        assertThat(rowDictionaries.size() - 1L).isLessThanOrEqualTo(checkpointCount + digestReports.size());
+    }
+
+    private long countCheckpoints(String nodeId) {
+        return processes.get(nodeId).getEnvironment().metrics().find("orthant.checkpoint").timers().stream()
+                .mapToLong(Timer::count)
+                .sum();
     }
 
     @Test

@@ -225,11 +225,11 @@ public final class SimulatedProcess {
                 case BACKGROUND -> time += syncNanos + 4 * delay;
                 case INTERACTIVE, APPLY, WRITE, BULK -> time += delay;
             }
-            // The log's thread mostly waits for the disk, and the kernel prefers the short runs of updates to passes.
+            // The log's thread mostly waits for the disk.
             simulation.scheduleOnProcess(
                     time,
                     SimulatedProcess.this,
-                    priority == Priority.LOG || priority == Priority.APPLY ? null : SimulatedCpu.ThreadKind.WORKER,
+                    priority == Priority.LOG ? null : SimulatedCpu.ThreadKind.WORKER,
                     task);
         }
 

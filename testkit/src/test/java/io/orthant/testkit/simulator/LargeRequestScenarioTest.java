@@ -21,6 +21,8 @@ import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The nodes of the scenario have heaps of 16 MiB. */
 class LargeRequestScenarioTest {
@@ -70,10 +72,13 @@ class LargeRequestScenarioTest {
         assertThat(droppedCount).isZero();
     }
 
-    @Test
-    void bulkUpdateNamesTheDiskThatRefusesItWhileALargeDropSucceeds() {
-        // A single node with a low disk would lose its replicas.
-        scenario.cluster.getNodes().forEach(node -> node.getMachine().getDisk().setFreeBytes(15 << 20));
+    @ParameterizedTest
+    @ValueSource(strings = {"n1", "n3", "n1 n2 n3"})
+    void bulkUpdateNamesTheDiskThatRefusesItWhileALargeDropSucceeds(String lowNodeIds) {
+        // The range is on n1 to n3, and n1 leads it. With space on the other nodes, a replica would leave its low disk.
+        for (String nodeId : (lowNodeIds + " n4 n5 n6").split(" ", -1)) {
+            scenario.getNode(nodeId).getMachine().getDisk().setFreeBytes(15 << 20);
+        }
         scenario.runForMillis(2000);
         UpdateBatch batch = new UpdateBatch.Builder()
                 .append(

@@ -27,9 +27,11 @@ class ApplyQueueTest {
         }
     }
 
+    private final CompletableFuture<Throwable> fatalError = new CompletableFuture<>();
+
     @AutoClose
     private final WorkerPools workers =
-            new WorkerPools(8, new MemoryPools(512 << 20), new SimpleMeterRegistry(), _ -> {});
+            new WorkerPools(8, new MemoryPools(512 << 20), new SimpleMeterRegistry(), fatalError::complete);
 
     private final BlockingQueue<Runnable> loopTasks = new LinkedBlockingQueue<>();
     private final List<Integer> completedJobs = new ArrayList<>();
@@ -81,6 +83,20 @@ class ApplyQueueTest {
         end.complete(true);
 
         assertThat(completedJobs).containsExactly(1);
+    }
+
+    @Test
+    void aFailedEditStopsTheNodeAndCompletesNoJobOfItsWorker() {
+        addJob(0, 100, () -> {});
+        addJob(1, 100, () -> {
+            throw new IllegalStateException("injected");
+        });
+        addJob(2, 100, () -> {});
+
+        queue.startWorkers();
+
+        assertThat(fatalError.join()).hasMessage("injected");
+        assertThat(loopTasks).isEmpty();
     }
 
     private void addJob(int index, long byteCount, Runnable edit) {

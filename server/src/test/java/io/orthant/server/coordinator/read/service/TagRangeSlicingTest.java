@@ -45,8 +45,8 @@ class TagRangeSlicingTest {
             .mapToObj(index -> "sliced0 TO sliced" + (FOREIGN_TAG_COUNT - index))
             .collect(Collectors.joining(", ", "ANY(", ")"));
 
-    /** Resolving one operand cannot pause, and two or three must end a slice. */
-    private static final int MIN_SLICE_COUNT = 20;
+    /** Resolving one operand cannot pause, and two must end a slice. */
+    private static final int MIN_SLICE_COUNT = OPERAND_COUNT / 2;
 
     private final NativeHeap heap = new NativeHeap(0);
     private final RangeStore foreignStore = createStore(IntStream.range(0, FOREIGN_TAG_COUNT));
@@ -62,15 +62,29 @@ class TagRangeSlicingTest {
 
     @Test
     void theEvaluationIsSliced() {
+        assertThat(countSlices(EXPRESSION)).isGreaterThanOrEqualTo(MIN_SLICE_COUNT);
+    }
+
+    @Test
+    void aSliceResolvesAtMostTwentyThousandNamesOfSmallOperands() {
+        String expression = IntStream.range(0, 200)
+                .mapToObj(index ->
+                        "sliced" + (FOREIGN_TAG_COUNT - index - 999) + " TO sliced" + (FOREIGN_TAG_COUNT - index))
+                .collect(Collectors.joining(", ", "ANY(", ")"));
+
+        assertThat(countSlices(expression)).isGreaterThanOrEqualTo(200 * 1_000 / 20_000);
+    }
+
+    private int countSlices(String expression) {
         SlicedEvaluation<long[]> evaluation = Evaluator.startCounts(
-                List.of(Plan.compile(ExpressionParser.parse(EXPRESSION))), version, IdInterval.ALL);
+                List.of(Plan.compile(ExpressionParser.parse(expression))), version, IdInterval.ALL);
         int sliceCount = 1;
         while (!evaluation.runSlice()) {
             sliceCount++;
         }
 
         assertThat(evaluation.getResult()).containsExactly(1);
-        assertThat(sliceCount).isGreaterThan(MIN_SLICE_COUNT);
+        return sliceCount;
     }
 
     @Test
@@ -125,7 +139,7 @@ class TagRangeSlicingTest {
 
         assertThat(BitSet.valueOf(evaluations.getLast().missingOperands()).stream())
                 .isEqualTo(IntStream.range(1, OPERAND_COUNT).boxed().toList());
-        assertThat(sliceCount).isGreaterThan(MIN_SLICE_COUNT);
+        assertThat(sliceCount).isGreaterThanOrEqualTo(MIN_SLICE_COUNT);
     }
 
     private RangeStore createStore(IntStream tagNumbers) {

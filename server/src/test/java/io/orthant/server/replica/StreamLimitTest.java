@@ -1,0 +1,41 @@
+package io.orthant.server.replica;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.orthant.bitmap.IdInterval;
+import io.orthant.client.api.StreamChange;
+import io.orthant.client.api.StreamPosition;
+import io.orthant.server.replica.range.Operation;
+import io.orthant.server.replica.range.Outcome;
+import io.orthant.server.replica.range.Write;
+import io.orthant.server.replica.streams.StreamTable;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class StreamLimitTest extends ReplicaHostFixture {
+    private long sequence;
+
+    /** The streams must not reach the limit of their memory first. */
+    @Override
+    long getHeapBytes() {
+        return 1L << 30;
+    }
+
+    @Test
+    void refusesOnlyNewStreamsAtTheLimit() {
+        assertThat(seekStreams(0, StreamTable.MAX_STREAM_COUNT - 1)).isEqualTo(Outcome.DONE);
+
+        assertThat(seekStreams(StreamTable.MAX_STREAM_COUNT, 2)).isEqualTo(Outcome.PRODUCER_LIMIT);
+        assertThat(seekStreams(StreamTable.MAX_STREAM_COUNT, 1)).isEqualTo(Outcome.DONE);
+        assertThat(seekStreams(StreamTable.MAX_STREAM_COUNT + 1, 1)).isEqualTo(Outcome.PRODUCER_LIMIT);
+        assertThat(seekStreams(0, 1)).isEqualTo(Outcome.DONE);
+    }
+
+    private Outcome seekStreams(int firstIndex, int streamCount) {
+        List<StreamChange> seeks = IntStream.range(firstIndex, firstIndex + streamCount)
+                .mapToObj(index -> StreamChange.ofSeek("s" + index, new StreamPosition(1, 10, "")))
+                .toList();
+        return propose(0, new Write(IdInterval.ALL, "leader", ++sequence, new Operation.Ingest(seeks, null)));
+    }
+}
