@@ -83,7 +83,7 @@ final class ProviderTokenVerifier {
                         null,
                         new HashSet<>(List.of("sub", "exp")),
                         null) {
-                    /** Turns the checks of time off, since each request makes them on the cached result. */
+                    // Turns the checks of time off, since each request makes them on the cached result.
                     @Override
                     protected @Nullable Date currentTime() {
                         return null;
