@@ -108,20 +108,22 @@ final class NameTable {
         for (int index = fromIndex; index < toIndex; index++) {
             sum += (int) table[hashes[index] & mask];
         }
-        int[] tagIds = new int[toIndex - fromIndex];
         for (int index = fromIndex; index < toIndex; index++) {
-            long first = table[hashes[index] & mask];
-            long bucket = (int) (first >>> Integer.SIZE) == hashes[index] ? first : table[(hashes[index] + 1) & mask];
-            tagIds[index - fromIndex] = Math.clamp((int) bucket - 1, 0, names.length - 1);
+            sum += names[guessId(table, hashes[index], names.length)] == null ? 0 : 1;
         }
-        for (int tagId : tagIds) {
-            sum += names[tagId] == null ? 0 : 1;
-        }
-        for (int tagId : tagIds) {
-            byte[] name = names[tagId];
+        for (int index = fromIndex; index < toIndex; index++) {
+            byte[] name = names[guessId(table, hashes[index], names.length)];
             sum += name == null ? 0 : name.length;
         }
         return sum;
+    }
+
+    /** Returns the ID in one of the first two buckets of {@code hash}, or any other below {@code idCount}. It has no branch. */
+    private static int guessId(long[] table, int hash, int idCount) {
+        int mask = table.length - 1;
+        int difference = (int) (table[hash & mask] >>> Integer.SIZE) ^ hash;
+        long bucket = table[(hash + ((difference | -difference) >>> 31)) & mask];
+        return Math.max(0, Math.min((int) bucket - 1, idCount - 1));
     }
 
     /** Returns the ID that the next name should get: the lowest free one, so that names created together share pages. */

@@ -27,6 +27,8 @@ final class ApplyRun implements AutoCloseable {
     /** The names whose cache misses overlap. */
     private static final int PREFETCH_COUNT = 128;
 
+    private static final int MIN_PREFETCH_COUNT = 8;
+
     /** A larger batch belongs to a load. */
     private static final int MAX_STREAMED_PAIR_COUNT = 1 << 15;
 
@@ -49,6 +51,8 @@ final class ApplyRun implements AutoCloseable {
     private final TagDictionary.Pin pin;
     private final NewUsers newUsers;
     private final List<PageWriter> taskWriters = new ArrayList<>(1);
+    private final Target live = new Target();
+    private final Target copy = new Target();
     private PendingEdits edits = new PendingEdits();
 
     /** The edits before this index have been searched for new users. */
@@ -80,13 +84,15 @@ final class ApplyRun implements AutoCloseable {
         content.assignIndexes.discardUnused(content.clockSeconds, content.heap.hasRoom());
         edits.reserveEdits((int) Math.min(batch.getPairCount(), MAX_STREAMED_PAIR_COUNT));
         BatchMapper mapper = content.dictionary.openMapper(new SuppressionList(content));
-        int[] offsets = new int[PREFETCH_COUNT];
-        int[] lengths = new int[PREFETCH_COUNT];
-        int[] tagIds = new int[PREFETCH_COUNT];
+        // Most batches are the few pairs that one request has for one range.
+        int groupSize = Math.clamp(batch.getPairCount() + 1, MIN_PREFETCH_COUNT, PREFETCH_COUNT);
+        int[] offsets = new int[groupSize];
+        int[] lengths = new int[groupSize];
+        int[] tagIds = new int[groupSize];
         UpdateBatch.Cursor ahead = batch.openCursor();
         UpdateBatch.Cursor update = batch.openCursor();
-        for (int count = PREFETCH_COUNT; count == PREFETCH_COUNT; ) {
-            for (count = 0; count < PREFETCH_COUNT && ahead.next(); count++) {
+        for (int count = groupSize; count == groupSize; ) {
+            for (count = 0; count < groupSize && ahead.next(); count++) {
                 offsets[count] = ahead.getTagOffset();
                 lengths[count] = ahead.getTagLength();
             }
@@ -166,8 +172,8 @@ final class ApplyRun implements AutoCloseable {
                     ? pin.findId(batch.getBytes(), update.getTagOffset(), update.getTagLength())
                     : pin.provideId(batch.getBytes(), update.getTagOffset(), update.getTagLength());
         }
-        Target live = createTarget(tagId, batch.getBytes(), update.getTagOffset(), update, 0);
-        Target copy = stagedTargets.isEmpty() ? Target.NONE : createStagedTarget(update, stagedTargets);
+        setTarget(live, tagId, batch.getBytes(), update.getTagOffset(), update, 0);
+        setStagedTarget(update, stagedTargets);
         if (isMerged(batch, update)) {
             IdSet rows = mapper.mapUpdate(update);
             appendWholeUpdate(live, kind, rows);
@@ -197,43 +203,54 @@ final class ApplyRun implements AutoCloseable {
         }
     }
 
-    /**
-     * What an update changes among the live tags or among the staged copies.
-     *
-     * @param tagId {@code NO_TAG} if the update changes no tag by name
-     * @param coveringIndexes those whose prefix the tag has
-     * @param clearedIndex the index of the prefix from whose other tags the update removes its users, if it does
-     */
-    private record Target(
-            int tagId,
-            List<AssignIndex> coveringIndexes,
-            @Nullable AssignIndex clearedIndex) {
-        static final Target NONE = new Target(NO_TAG, List.of(), null);
+    /** What the current update changes among the live tags or among the staged copies. */
+    private static final class Target {
+        /** {@code NO_TAG} if the update changes no tag by name. */
+        int tagId = NO_TAG;
+
+        /** Those whose prefix the tag has. */
+        List<AssignIndex> coveringIndexes = List.of();
+
+        /** The index of the prefix from whose other tags the update removes its users, if it does. */
+        @Nullable
+        AssignIndex clearedIndex;
+
+        void setTagWithoutIndexes(int newId) {
+            tagId = newId;
+            if (clearedIndex != null || !coveringIndexes.isEmpty()) {
+                clearedIndex = null;
+                coveringIndexes = List.of();
+            }
+        }
     }
 
     /** The name starts at {@code offset}, and has {@code extraLength} bytes more than in {@code update}. */
-    private Target createTarget(int tagId, byte[] bytes, int offset, UpdateBatch.Cursor update, int extraLength) {
+    private void setTarget(
+            Target target, int tagId, byte[] bytes, int offset, UpdateBatch.Cursor update, int extraLength) {
         AssignIndexes indexes = content.assignIndexes;
-        if (!update.getKind().hasPrefix() && indexes.isEmpty()) {
-            return new Target(tagId, List.of(), null);
+        target.setTagWithoutIndexes(tagId);
+        if (update.getKind().hasPrefix()) {
+            target.clearedIndex = provideIndex(bytes, offset, update.getPrefixLength() + extraLength);
         }
-        AssignIndex cleared = update.getKind().hasPrefix()
-                ? provideIndex(bytes, offset, update.getPrefixLength() + extraLength)
-                : null;
-        return new Target(tagId, indexes.listCovering(bytes, offset, update.getTagLength() + extraLength), cleared);
+        if (!indexes.isEmpty()) {
+            target.coveringIndexes = indexes.listCovering(bytes, offset, update.getTagLength() + extraLength);
+        }
     }
 
-    private Target createStagedTarget(UpdateBatch.Cursor update, List<TagSet> stagedTargets) {
+    private void setStagedTarget(UpdateBatch.Cursor update, List<TagSet> stagedTargets) {
+        copy.setTagWithoutIndexes(NO_TAG);
+        if (stagedTargets.isEmpty()) {
+            return;
+        }
         String tag = update.getTag();
         boolean isStaged =
                 update.getKind() != Kind.UNASSIGN && stagedTargets.stream().anyMatch(targets -> targets.contains(tag));
         boolean clearsCopies = update.getKind().hasPrefix()
                 && stagedTargets.stream().anyMatch(TagSet.ofPrefix(update.getPrefix())::overlaps);
-        if (!isStaged && !clearsCopies) {
-            return Target.NONE;
+        if (isStaged || clearsCopies) {
+            byte[] name = TagKey.of(tag).toStagedKey().getName();
+            setTarget(copy, isStaged ? pin.provideId(name) : NO_TAG, name, 0, update, 1);
         }
-        byte[] name = TagKey.of(tag).toStagedKey().getName();
-        return createTarget(isStaged ? pin.provideId(name) : NO_TAG, name, 0, update, 1);
     }
 
     private AssignIndex provideIndex(byte[] bytes, int offset, int length) {

@@ -20,10 +20,12 @@ public final class EditBatch {
     /** The tag ID, the kind and the row. */
     private final long[] records;
 
+    private final int editCount;
     private final long byteCount;
 
-    private EditBatch(long[] records, List<byte[]> droppedNames) {
+    private EditBatch(long[] records, int editCount, List<byte[]> droppedNames) {
         this.records = records;
+        this.editCount = editCount;
         this.droppedNames = droppedNames;
         long nameBytes = 0;
         for (byte[] name : droppedNames) {
@@ -33,7 +35,7 @@ public final class EditBatch {
     }
 
     public int getEditCount() {
-        return records.length;
+        return editCount;
     }
 
     public int getTagId(int index) {
@@ -56,6 +58,9 @@ public final class EditBatch {
     /** Collects the edits of one writer. */
     static final class Builder {
         private static final long[] NO_ELEMENTS = {};
+
+        /** A few edits of most runs change nothing, and their space is not worth a copy. */
+        private static final int MAX_SPARE_DIVISOR = 4;
 
         private final List<byte[]> droppedNames = new ArrayList<>();
         private long[] records = NO_ELEMENTS;
@@ -86,7 +91,10 @@ public final class EditBatch {
         /** Returns the collected edits, and forgets them. */
         EditBatch takeBatch() {
             EditBatch batch = new EditBatch(
-                    recordCount == records.length ? records : Arrays.copyOf(records, recordCount),
+                    records.length - recordCount <= recordCount / MAX_SPARE_DIVISOR
+                            ? records
+                            : Arrays.copyOf(records, recordCount),
+                    recordCount,
                     List.copyOf(droppedNames));
             records = NO_ELEMENTS;
             recordCount = 0;

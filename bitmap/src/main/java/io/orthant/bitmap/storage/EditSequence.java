@@ -129,8 +129,8 @@ public final class EditSequence {
 
     private long countEdits() {
         long editCount = 0;
-        for (Slice slice : slices) {
-            editCount += slice.editCount;
+        for (int index = 0; index < slices.size(); index++) {
+            editCount += slices.get(index).editCount;
         }
         return editCount;
     }

@@ -31,14 +31,19 @@ final class UpdatesReader {
     static final int MAX_PAIR_COUNT = 1_000_000;
     private static final List<String> FIELD_NAMES = List.of("op", "tag", "user_ids", "suppress", "values", "prefix");
 
-    private final UpdateBatch.Builder batch = new UpdateBatch.Builder();
+    private final UpdateBatch.Builder batch;
     private final IdScheme scheme;
     private final List<StringId> stringIds = new ArrayList<>();
     private long[] userIds = new long[16];
     private int pairCount;
     private int deletedIdCount;
 
-    UpdatesReader(IdScheme scheme) {
+    private UpdatesReader(IdScheme scheme) {
+        this(scheme, new UpdateBatch.Builder());
+    }
+
+    UpdatesReader(IdScheme scheme, UpdateBatch.Builder batch) {
+        this.batch = batch;
         this.scheme = scheme;
     }
 

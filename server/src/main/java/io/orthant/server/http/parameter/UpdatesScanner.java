@@ -35,6 +35,11 @@ final class UpdatesScanner {
 
     private static final int MAX_INITIAL_OTHER_COUNT = 16;
 
+    /** About that for one ID per update, which spares the batch most of its growth. */
+    private static final int BODY_BYTES_PER_BATCH_BYTE = 3;
+
+    private static final int MAX_INITIAL_BATCH_BYTES = 256 << 10;
+
     /** @param remainder the body with an empty array of updates */
     @SuppressWarnings("ArrayRecordComponent")
     record Result(Updates updates, byte[] remainder) {}
@@ -48,7 +53,9 @@ final class UpdatesScanner {
     private UpdatesScanner(byte[] bytes, int length) {
         this.bytes = bytes;
         this.length = length;
-        reader = new UpdatesReader(IdScheme.INTEGER);
+        reader = new UpdatesReader(
+                IdScheme.INTEGER,
+                new UpdateBatch.Builder(Math.min(length / BODY_BYTES_PER_BATCH_BYTE, MAX_INITIAL_BATCH_BYTES)));
     }
 
     /** Returns null unless the first {@code "updates"} in the body is followed by a valid array of mostly plain updates. */
