@@ -5,7 +5,6 @@ import io.orthant.bitmap.IdInterval;
 import io.orthant.bitmap.evaluation.Audience;
 import io.orthant.bitmap.evaluation.Evaluator;
 import io.orthant.bitmap.evaluation.Plan;
-import io.orthant.bitmap.evaluation.TagCounts;
 import io.orthant.bitmap.expression.ExpressionParser;
 import io.orthant.bitmap.storage.RangeVersion;
 import java.io.PrintWriter;
@@ -41,13 +40,10 @@ record AnalystQueries(PrintWriter output, List<RangeVersion> versions, int round
     static long sumBreakdown(String expression, RangeVersion version) {
         Audience audience = Evaluator.startAudience(compile(expression), version, IdInterval.ALL)
                 .finish();
-        long sum = 0;
-        for (String fromTag = ""; fromTag != null; ) {
-            TagCounts page = Evaluator.getForCurrentThread().countTags(audience, "", fromTag, Integer.MAX_VALUE, 0);
-            sum += Arrays.stream(page.counts()).sum();
-            fromTag = page.nextTag();
-        }
-        return sum;
+        int[] tagIds = version.streamTagIds("", null).toArray();
+        return Arrays.stream(Evaluator.startTagCounts(audience, tagIds, Integer.MAX_VALUE, 0)
+                        .finish())
+                .sum();
     }
 
     private void printCount(String label, String expression) {

@@ -1,117 +1,100 @@
 package io.orthant.bitmap.evaluation;
 
 import io.orthant.bitmap.kernel.Bitsets;
-import io.orthant.bitmap.storage.TagKey;
+import io.orthant.bitmap.names.TagDictionary;
+import io.orthant.bitmap.storage.RangeVersion;
 import io.orthant.bitmap.storage.TagView;
 import java.lang.ref.Reference;
-import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.Iterator;
-import java.util.List;
-import java.util.stream.LongStream;
+import java.util.Arrays;
 
 /** Counts the members of one tag after another within an audience. */
-final class Breakdown {
+final class Breakdown implements Operation {
     /** The rows of a list are expanded in batches of about this many, which fit the L1 cache. */
     private static final int BATCH_ROWS = 2048;
 
     private final Audience audience;
     private final Workspace workspace;
     private final Workspace.Mark mark;
-    private final Iterator<TagKey> keys;
+    private final int[] tagIds;
     private final long minCount;
+    private final long[] counts;
 
-    /** The next tags, of which the first are in {@link #openTags} too. */
-    private final ArrayDeque<TagKey> nextKeys = new ArrayDeque<>();
+    // The open tags of a batch, and their indexes in the IDs.
+    private final Operand[] tags = new Operand[Workspace.BATCH_TAGS];
+    private final int[] tagIndexes = new int[Workspace.BATCH_TAGS];
+    private int openCount;
+    private int nextOpenIndex;
 
-    private final ArrayDeque<Operand> openTags = new ArrayDeque<>();
+    private int nextIndex;
+    private int remainingLimit;
 
-    /** @param minCount a tag with a lower count need not be counted exactly */
-    Breakdown(Audience audience, Workspace workspace, Iterator<TagKey> keys, long minCount) {
+    /** See {@link Evaluator#startTagCounts(Audience, int[], int, long)}, whose result is {@code counts}. */
+    Breakdown(Audience audience, Workspace workspace, int[] tagIds, int limit, long minCount, long[] counts) {
         this.audience = audience;
         this.workspace = workspace;
-        this.keys = keys;
+        this.tagIds = tagIds;
         this.minCount = minCount;
+        this.counts = counts;
+        remainingLimit = limit;
         mark = workspace.createMark();
+        Arrays.fill(counts, Evaluator.NO_COUNT);
     }
 
-    /** Returns an operation that writes the count of each tag to {@code counts}. */
-    Operation startCounting(long[] counts) {
-        int[] index = {0};
-        return () -> {
-            if (hasNextTag()) {
-                counts[index[0]++] = countNextTag();
-            }
-            return hasNextTag();
-        };
-    }
-
-    TagCounts countPage(int limit) {
-        long omittedBound = 0;
-        List<String> tags = new ArrayList<>();
-        LongStream.Builder counts = LongStream.builder();
-        while (tags.size() < limit && workspace.cost < Costs.SLICE && hasNextTag()) {
-            TagKey key = nextKeys.element();
-            long count = countNextTag();
-            if (count < minCount) {
-                omittedBound = Math.max(omittedBound, count + 1);
-            } else {
-                tags.add(key.toString());
-                counts.add(count);
-            }
+    @Override
+    public boolean advance() {
+        if (nextOpenIndex < openCount) {
+            long count = countTag(tags[nextOpenIndex]);
+            counts[tagIndexes[nextOpenIndex++]] = count;
+            remainingLimit -= count < minCount ? 0 : 1;
+        } else {
+            openNextTags();
         }
-        return new TagCounts(
-                tags,
-                counts.build().toArray(),
-                hasNextTag() ? nextKeys.element().toString() : null,
-                omittedBound);
-    }
-
-    private boolean hasNextTag() {
-        if (nextKeys.isEmpty()) {
-            while (nextKeys.size() < Workspace.BATCH_TAGS && keys.hasNext()) {
-                nextKeys.add(keys.next());
-            }
-        }
-        return !nextKeys.isEmpty();
+        return remainingLimit > 0 && (nextOpenIndex < openCount || nextIndex < tagIds.length);
     }
 
     /** Returns the exact count if it is at least {@link #minCount}, and otherwise an upper bound below that. */
-    private long countNextTag() {
-        workspace.cost += Costs.OPEN;
+    private long countTag(Operand tag) {
         if (audience.getCardinality() == 0) {
-            nextKeys.remove();
             return 0;
         }
-        if (openTags.isEmpty()) {
-            openNextTags();
-        }
-        nextKeys.remove();
-        Operand tag = openTags.remove();
         try {
             return switch (tag.encoding) {
                 case TagView.BITSET -> countBitset(tag);
                 case TagView.RUNS -> countRuns(tag);
-                default -> tag.count < minCount ? tag.count : countRows(tag);
+                default -> countRows(tag);
             };
         } finally {
             Reference.reachabilityFence(audience);
         }
     }
 
-    /** Stops after a cold tag, so that at most one is in memory. */
+    /** Opens only the tags whose members must be read. It stops after a cold tag, so that at most one is in memory. */
     private void openNextTags() {
+        RangeVersion version = audience.version;
         workspace.releaseTo(mark);
-        int count = 0;
-        for (TagKey key : nextKeys) {
-            workspace.tagIds[count++] = key.findId(audience.version.getTagDictionary());
-        }
-        workspace.prefetchTags(audience.version, count);
-        long maxCost = workspace.cost + Costs.COLD_LOAD;
-        for (int index = 0; index < count && workspace.cost < maxCost; index++) {
-            Operand tag = workspace.openTag(audience.version, workspace.tagIds[index]);
-            openTags.add(tag);
-            if (tag.count >= minCount && tag.count < BATCH_ROWS) {
+        openCount = 0;
+        nextOpenIndex = 0;
+        int batchCount = Math.min(Workspace.BATCH_TAGS, tagIds.length - nextIndex);
+        System.arraycopy(tagIds, nextIndex, workspace.tagIds, 0, batchCount);
+        workspace.prefetchTags(version, batchCount);
+        workspace.cost += batchCount * Costs.SEARCH;
+        for (long maxCost = workspace.cost + Costs.COLD_LOAD;
+                batchCount > 0 && workspace.cost < maxCost && openCount < remainingLimit;
+                batchCount--, nextIndex++) {
+            if (!version.hasTag(tagIds[nextIndex])) {
+                continue;
+            }
+            long memberBound = audience.getCardinality() == 0 ? 0 : version.getMemberBound(tagIds[nextIndex]);
+            if (memberBound >= 0 && memberBound < minCount) {
+                counts[nextIndex] = memberBound;
+                continue;
+            }
+            Operand tag = workspace.openTag(
+                    version, audience.getCardinality() == 0 ? TagDictionary.NO_TAG : tagIds[nextIndex]);
+            workspace.cost += Costs.OPEN;
+            tags[openCount] = tag;
+            tagIndexes[openCount++] = nextIndex;
+            if (tag.count < BATCH_ROWS) {
                 tag.requestValues(workspace.prefetcher, audience.fromTile, audience.toTile);
             }
         }

@@ -7,6 +7,7 @@ import io.orthant.bitmap.memory.MemoryAccount;
 import io.orthant.bitmap.storage.EditPosition;
 import io.orthant.bitmap.storage.RangeVersion;
 import io.orthant.bitmap.storage.TagKey;
+import java.util.Arrays;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.function.BooleanSupplier;
@@ -19,6 +20,9 @@ import org.jspecify.annotations.Nullable;
 public final class Evaluator {
     /** The plans of one shared pass. */
     public static final int MAX_SHARED_PLANS = PassRunner.MAX_GROUP_PLANS;
+
+    /** Stands for a tag that was not counted. */
+    public static final long NO_COUNT = -1;
 
     private static final Evaluator INSTANCE = new Evaluator();
 
@@ -119,13 +123,25 @@ public final class Evaluator {
     public static SlicedEvaluation<long[]> startTagCounts(Audience audience, List<String> tags) {
         long[] counts = new long[tags.size()];
         return new SlicedEvaluation<>(
-                workspace -> new Breakdown(
-                                audience,
-                                workspace,
-                                tags.stream().map(TagKey::of).iterator(),
-                                0)
-                        .startCounting(counts),
-                () -> counts);
+                workspace -> {
+                    int[] tagIds = audience.version
+                            .getTagDictionary()
+                            .findIds(tags.stream()
+                                    .map(tag -> TagKey.of(tag).getName())
+                                    .toList());
+                    return new Breakdown(audience, workspace, tagIds, Integer.MAX_VALUE, 0, counts);
+                },
+                () -> Arrays.stream(counts).map(count -> Math.max(0, count)).toArray());
+    }
+
+    /**
+     * Like the other, but a result below {@code minCount} is only an upper bound, so most tags need not be read. The result is {@link #NO_COUNT}
+     * for a tag that the version lacks, and may be that for the tags after the first {@code limit} with at least {@code minCount}.
+     */
+    public static SlicedEvaluation<long[]> startTagCounts(Audience audience, int[] tagIds, int limit, long minCount) {
+        long[] counts = new long[tagIds.length];
+        return new SlicedEvaluation<>(
+                workspace -> new Breakdown(audience, workspace, tagIds, limit, minCount, counts), () -> counts);
     }
 
     public long count(Plan plan, RangeVersion version, IdInterval interval) {
@@ -150,28 +166,5 @@ public final class Evaluator {
 
     public long[] countTags(Audience audience, List<String> tags) {
         return startTagCounts(audience, tags).finish();
-    }
-
-    /**
-     * Counts the audience in the tags with {@code prefix}, from {@code fromTag} on (inclusive; null for the first). The
-     * page ends after {@code limit} tags or one slice of work.
-     */
-    public TagCounts countTags(Audience audience, String prefix, @Nullable String fromTag, int limit) {
-        return countTags(audience, prefix, fromTag, limit, 0);
-    }
-
-    /** Like the other, but omits the tags with a count below {@code minCount}; most of them need not be read. */
-    public TagCounts countTags(Audience audience, String prefix, @Nullable String fromTag, int limit, long minCount) {
-        Workspace workspace = Workspace.acquire(audience.account);
-        try {
-            return new Breakdown(
-                            audience,
-                            workspace,
-                            audience.version.streamTags(prefix, fromTag).iterator(),
-                            minCount)
-                    .countPage(limit);
-        } finally {
-            workspace.release();
-        }
     }
 }

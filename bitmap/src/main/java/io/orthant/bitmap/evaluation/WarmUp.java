@@ -131,7 +131,8 @@ final class WarmUp {
         plan.estimateCostNanos(version);
         evaluator.countOverlaps(plans.subList(0, OVERLAP_COUNT), version, IdInterval.ALL);
         try (Audience audience = evaluator.materialize(plan, version, IdInterval.ALL)) {
-            evaluator.countTags(audience, "t", null, TAG_COUNT);
+            Evaluator.startTagCounts(audience, version.streamTagIds("t", null).toArray(), TAG_COUNT, 100)
+                    .finish();
         }
         evaluator.select(plan, version, IdInterval.ALL, 100_000, Integer.MAX_VALUE);
     }

@@ -11,6 +11,7 @@ import io.orthant.bitmap.ids.UpdateBatch;
 import io.orthant.bitmap.memory.NativeHeap;
 import io.orthant.bitmap.storage.RangeStore;
 import io.orthant.bitmap.storage.RangeVersion;
+import io.orthant.bitmap.storage.TagKey;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -289,16 +290,25 @@ class EvaluatorTest {
         assertThat(Evaluator.startTagCounts(audience, List.copyOf(expected.keySet()))
                         .finish())
                 .containsExactly(expected.values().toArray(new Long[0]));
-        long omittedBound = 0;
-        for (String fromTag = ""; fromTag != null; ) {
-            TagCounts page = Evaluator.getForCurrentThread().countTags(audience, "t", fromTag, 30, minCount);
-            assertThat(page.counts())
-                    .containsExactly(page.tags().stream().map(expected::remove).toArray(Long[]::new));
-            omittedBound = Math.max(omittedBound, page.omittedBound());
-            fromTag = page.nextTag();
-        }
-        for (long omittedCount : expected.values()) {
-            assertThat(omittedCount).isLessThan(Math.min(omittedBound, minCount));
+        int[] tagIds = expected.keySet().stream()
+                .mapToInt(tag -> range.store.getVersion().findId(TagKey.of(tag)))
+                .toArray();
+        for (int limit : new int[] {3, Integer.MAX_VALUE}) {
+            long[] counts =
+                    Evaluator.startTagCounts(audience, tagIds, limit, minCount).finish();
+            int index = 0;
+            int countedCount = 0;
+            for (long expectedCount : expected.values()) {
+                long count = counts[index++];
+                if (countedCount == limit || !range.store.getVersion().hasTag(tagIds[index - 1])) {
+                    assertThat(count).isLessThan(minCount);
+                } else if (expectedCount >= minCount || count >= minCount) {
+                    assertThat(count).isEqualTo(expectedCount);
+                    countedCount++;
+                } else {
+                    assertThat(count).isBetween(expectedCount, minCount - 1);
+                }
+            }
         }
     }
 

@@ -238,6 +238,7 @@ class ReuseTest {
                 .map(ReuseTest::compile)
                 .toList();
         List<EarlierCounts> history = new ArrayList<>();
+        RangeVersion previous = store.getVersion().retain();
         for (int step = 0; step < 200; step++) {
             int today = 149 + step / 50;
             if (step % 50 == 10) {
@@ -250,14 +251,21 @@ class ReuseTest {
                     Kind.REMOVE,
                     "day:" + random.nextInt(100, today + 1),
                     random.longs(40, 0, 2_000).toArray());
-            RangeVersion version = store.getVersion();
+            RangeVersion version = store.getVersion().retain();
             long[] expected =
                     Evaluator.startCounts(plans, version, IdInterval.ALL).finish();
-            for (int age : new int[] {1, 3, 30}) {
+            // The log no longer has the oldest of these positions.
+            for (int age : new int[] {1, 1, 2, 2, 3, 5, 8, 13, 20, 30}) {
                 if (age <= step) {
                     checkChanges(plans, version, history.get(step - age), expected);
                 }
             }
+            // The log is ahead of this version.
+            if (step > 1) {
+                checkChanges(plans, previous, history.get(step - 2), history.getLast().counts);
+            }
+            previous.release();
+            previous = version;
             history.add(new EarlierCounts(
                     version.getEditPosition(), heap.getTagDictionary().getEpoch(), expected));
         }

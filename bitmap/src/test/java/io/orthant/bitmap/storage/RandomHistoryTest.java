@@ -9,7 +9,6 @@ import io.orthant.bitmap.evaluation.Crosstab;
 import io.orthant.bitmap.evaluation.Evaluator;
 import io.orthant.bitmap.evaluation.Plan;
 import io.orthant.bitmap.evaluation.Selection;
-import io.orthant.bitmap.evaluation.TagCounts;
 import io.orthant.bitmap.expression.Expression;
 import io.orthant.bitmap.expression.Operator;
 import io.orthant.bitmap.expression.Quantity;
@@ -336,10 +335,10 @@ class RandomHistoryTest {
         }
 
         Roaring64NavigableMap result = results.getLast();
-        TagCounts page =
-                evaluator.countTags(evaluator.materialize(plans.getLast(), version, interval), prefix, null, 100);
-        assertThat(page.tags()).isEqualTo(tags);
-        assertThat(page.counts())
+        int[] tagIds = version.streamTagIds(prefix, null).toArray();
+        assertThat(version.toKeys(Arrays.stream(tagIds)).map(TagKey::toString)).containsExactlyElementsOf(tags);
+        assertThat(Evaluator.startTagCounts(evaluator.materialize(plans.getLast(), version, interval), tagIds, 100, 0)
+                        .finish())
                 .isEqualTo(tags.stream()
                         .mapToLong(tag -> ReferenceModel.intersect(result, expected.getMembers(tag))
                                 .getLongCardinality())

@@ -12,6 +12,7 @@ import io.orthant.server.runtime.Scheduler;
 import io.orthant.server.runtime.Workers;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -68,6 +69,8 @@ public final class TagCountService {
         private final ArrayDeque<PinnedVersion> waitingVersions;
         private final ArrayDeque<List<Request.Share>> waitingSubtrees = new ArrayDeque<>();
         private final Account account;
+        private final TagSums sums;
+        private final AtomicInteger uncountedRangeCount;
         private Response.TagTotals totals = TagTotalsBuilder.EMPTY;
         private Runnable permitReleaser = () -> {};
         private int pendingInputCount;
@@ -81,6 +84,8 @@ public final class TagCountService {
             query = request.query();
             account = scheduler.createAccount(Workers.Priority.BULK, request.clientId());
             waitingVersions = new ArrayDeque<>(request.shares().getFirst().versions());
+            sums = new TagSums(query);
+            uncountedRangeCount = new AtomicInteger(waitingVersions.size());
         }
 
         void start(Runnable releaser) {
@@ -156,6 +161,7 @@ public final class TagCountService {
                         environment.metrics(),
                         account.createReservation(),
                         query,
+                        sums,
                         version.retain(),
                         key.interval(),
                         this::isAbandoned,
@@ -173,6 +179,9 @@ public final class TagCountService {
                 hasFailed = true;
             } else {
                 addTotals(rangeTotals);
+                if (uncountedRangeCount.decrementAndGet() == 0) {
+                    addTotals(sums.buildTotals());
+                }
             }
             environment.loop().execute(() -> {
                 activeRangeCount--;

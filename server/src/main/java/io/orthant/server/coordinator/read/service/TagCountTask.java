@@ -5,7 +5,6 @@ import io.orthant.bitmap.IdInterval;
 import io.orthant.bitmap.evaluation.Audience;
 import io.orthant.bitmap.evaluation.Evaluator;
 import io.orthant.bitmap.evaluation.Plan;
-import io.orthant.bitmap.evaluation.TagCounts;
 import io.orthant.bitmap.storage.RangeVersion;
 import io.orthant.server.coordinator.read.protocol.Request;
 import io.orthant.server.coordinator.read.protocol.Response;
@@ -13,11 +12,14 @@ import io.orthant.server.runtime.TaskMemory;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
-/** Counts an audience in the tags of one range. */
+/** Counts an audience in the tags of one range. Its result has the listed tags; those of prefixes go to the node's {@link TagSums}. */
 final class TagCountTask extends EvaluationTask {
     private final Request.TagQuery query;
+    private final TagSums sums;
     private final RangeVersion version;
     private final IdInterval interval;
     private final BooleanSupplier isAbandoned;
@@ -25,17 +27,24 @@ final class TagCountTask extends EvaluationTask {
     private TagTotalsBuilder builder = new TagTotalsBuilder();
     private long audienceSize;
 
+    // The tags so far, which go to the sums only at the end, since an attempt may be discarded.
+    private IntStream.Builder positions = IntStream.builder();
+    private LongStream.Builder counts = LongStream.builder();
+    private int tagCount;
+
     /** Takes over a reference to {@code version}. {@code callback} runs on a worker, with null if the task ends early. */
     TagCountTask(
             MeterRegistry metrics,
             TaskMemory.Reservation memory,
             Request.TagQuery query,
+            TagSums sums,
             RangeVersion version,
             IdInterval interval,
             BooleanSupplier isAbandoned,
             Consumer<Response.@Nullable TagTotals> callback) {
         super(metrics, memory);
         this.query = query;
+        this.sums = sums;
         this.version = version;
         this.interval = interval;
         this.isAbandoned = isAbandoned;
@@ -50,6 +59,9 @@ final class TagCountTask extends EvaluationTask {
     @Override
     void addFirstSteps() {
         builder = new TagTotalsBuilder();
+        positions = IntStream.builder();
+        counts = LongStream.builder();
+        tagCount = 0;
         Plan plan = compilePlan(query.expression());
         Audience audience = new Audience(version, getMemory());
         addCleanup(audience::close);
@@ -57,31 +69,35 @@ final class TagCountTask extends EvaluationTask {
             audienceSize = audience.getCardinality();
             List<String> tags = query.tags();
             if (tags == null) {
-                addStep(() -> countPage(audience, 0, query.fromTag()));
+                addStep(() -> countChunk(audience, 0));
             } else {
-                addStep(Evaluator.startTagCounts(audience, tags), counts -> builder.addTags(tags, counts));
+                addStep(Evaluator.startTagCounts(audience, tags), tagCounts -> builder.addTags(tags, tagCounts));
             }
         });
     }
 
-    private void countPage(Audience audience, int prefixIndex, @Nullable String fromTag) {
-        if (prefixIndex == query.prefixes().size() || builder.getTagCount() >= query.limit()) {
-            return;
-        }
+    private void countChunk(Audience audience, int chunkIndex) {
+        int[] tagIds = sums.provideChunk(version.getTagDictionary(), chunkIndex);
         long minCount = query.pruningDivisor() == 0 ? 0 : audienceSize / query.pruningDivisor();
-        TagCounts page = Evaluator.getForCurrentThread()
-                .countTags(
-                        audience,
-                        query.prefixes().get(prefixIndex),
-                        fromTag,
-                        query.limit() - builder.getTagCount(),
-                        minCount);
-        builder.recordOmission(page.omittedBound());
-        builder.addTags(page.tags(), page.counts());
-        addStep(
-                page.nextTag() == null
-                        ? () -> countPage(audience, prefixIndex + 1, query.fromTag())
-                        : () -> countPage(audience, prefixIndex, page.nextTag()));
+        addStep(Evaluator.startTagCounts(audience, tagIds, query.limit() - tagCount, minCount), chunkCounts -> {
+            for (int offset = 0; offset < chunkCounts.length; offset++) {
+                if (chunkCounts[offset] >= minCount) {
+                    positions.add(chunkIndex * TagSums.CHUNK_SIZE + offset);
+                    counts.add(chunkCounts[offset]);
+                    tagCount++;
+                } else if (chunkCounts[offset] != Evaluator.NO_COUNT) {
+                    builder.recordOmission(chunkCounts[offset] + 1);
+                }
+            }
+            if (tagIds.length == TagSums.CHUNK_SIZE && tagCount < query.limit()) {
+                countChunk(audience, chunkIndex + 1);
+            } else {
+                sums.addCounts(
+                        version.getTagDictionary(),
+                        positions.build().toArray(),
+                        counts.build().toArray());
+            }
+        });
     }
 
     @Override

@@ -42,6 +42,13 @@ public final class TagTotalsBuilder {
 
     /** Returns the sums for the first {@code limit} tags of either side. */
     static TagTotals merge(TagTotals left, TagTotals right, int limit) {
+        if (right.counts().length == 0 && left.counts().length <= limit) {
+            return new TagTotals(
+                    left.audienceCount() + right.audienceCount(),
+                    left.names(),
+                    left.counts(),
+                    left.maxError() + right.maxError());
+        }
         TagTotalsBuilder merged = new TagTotalsBuilder();
         Cursor leftCursor = new Cursor(left);
         Cursor rightCursor = new Cursor(right);
@@ -70,7 +77,7 @@ public final class TagTotalsBuilder {
         return decoded;
     }
 
-    private void addTag(byte[] source, int start, int length, long count) {
+    void addTag(byte[] source, int start, int length, long count) {
         if (byteCount + 1 + length > names.length) {
             names = Arrays.copyOf(names, 2 * (byteCount + 1 + length));
         }
