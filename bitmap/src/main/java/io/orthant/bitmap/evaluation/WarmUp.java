@@ -64,6 +64,9 @@ final class WarmUp {
             "ANY(%) AND ANY(#) AND NOT ANY(%)",
             "ANY(%) AND AT_LEAST(2, #)",
             "t:40 AND ANY(%)",
+            "(t:49 OR t:50) AND (t:33 OR t:37) AND NOT (t:41 OR t:42)",
+            "t:33 AND t:26 AND NOT ?",
+            "(t:41 OR t:44) AND t:37",
             "! AND ! AND ANY(s1*, ?, ?)");
 
     /** Those of the tags {@code v0}, {@code v1} and so on: a bitset of each common width, and a list. */
