@@ -156,6 +156,10 @@ final class BatchSender {
         hasStartedCommit = true;
     }
 
+    boolean hasSentBatches() {
+        return sentCount > 0;
+    }
+
     boolean isEvicted() {
         return isEvicted;
     }

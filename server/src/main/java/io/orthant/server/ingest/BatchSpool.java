@@ -48,13 +48,13 @@ final class BatchSpool implements ImportBatch.Sink, Closeable {
         return byteCount;
     }
 
-    /** Appends {@code batch}, and throws {@code internal} if the disk fails or is nearly full. */
+    /** Appends {@code batch}, and throws {@code internal} if the disk fails, or {@code overloaded} if it is nearly full. */
     @Override
     public void acceptBatch(ImportBatch batch) {
         try {
             if (byteCount + batch.updates().getBytes().length > maxHeapBytes
                     && disk.getFreeBytes() < ImportStage.MIN_FREE_DISK_BYTES) {
-                throw new IOException("less than " + ImportStage.MIN_FREE_DISK_BYTES + " bytes are free");
+                throw ImportStage.createSpaceError();
             }
             addBatch(batch);
         } catch (IOException e) {

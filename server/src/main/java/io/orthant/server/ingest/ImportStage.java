@@ -108,6 +108,14 @@ final class ImportStage implements ImportBatch.Sink, Closeable {
         spool.close();
     }
 
+    /** Another node may have the space, so the client should repeat the import. */
+    static OrthantException createSpaceError() {
+        return new OrthantException(
+                ErrorCode.OVERLOADED,
+                "the node cannot stage the import, since less than " + MIN_FREE_DISK_BYTES
+                        + " bytes of its disk are free");
+    }
+
     static OrthantException createDiskError(IOException cause) {
         return new OrthantException(
                 ErrorCode.INTERNAL, "the node cannot stage the import on its disk: " + cause.getMessage(), cause);

@@ -197,8 +197,7 @@ public final class Importer {
                         .validateBundle();
             }
         } else if (byteCount < ImportStage.VALIDATED_BODY_BYTES) {
-            throw ImportStage.createDiskError(
-                    new IOException("less than " + ImportStage.MIN_FREE_DISK_BYTES + " bytes are free"));
+            throw ImportStage.createSpaceError();
         }
         return new SequenceInputStream(
                 Collections.enumeration(List.of(file.openFile(), new ByteArrayInputStream(block), body)));
@@ -315,7 +314,8 @@ public final class Importer {
             // Only the commit's own error knows whether the replace took effect.
             return e;
         }
-        return e.getCode().isRetryable() && e.getCode() != ErrorCode.TRANSPORT
+        boolean isRefusal = e.getCode() == ErrorCode.OVERLOADED && !sender.hasSentBatches();
+        return e.getCode().isRetryable() && e.getCode() != ErrorCode.TRANSPORT && !isRefusal
                 ? translateWriteError(e, sender)
                 : new OrthantException(
                         e.getCode(),

@@ -41,6 +41,14 @@ class ImporterTest {
         assertThat(Importer.translateError(conflict, sender).getDetail()).isEqualTo(conflict.getDetail());
     }
 
+    @Test
+    void fullDiskBeforeTheFirstBatchIsARefusal() {
+        OrthantException error = Importer.translateError(ImportStage.createSpaceError(), createSender(false));
+
+        assertThat(error.getCode()).isEqualTo(ErrorCode.OVERLOADED);
+        assertThat(error.getDetail()).contains("bytes of its disk are free").endsWith("nothing was imported");
+    }
+
     private static BatchSender createSender(boolean replaces) {
         ImportOptions options = new ImportOptions(
                 ImportFormat.IDS,

@@ -6,7 +6,12 @@ import io.orthant.bitmap.IdInterval;
 import io.orthant.bitmap.ids.UpdateBatch;
 import io.orthant.server.replica.group.Replica;
 import io.orthant.server.replica.protocol.ReplicaMessages.ChunkRequest;
+import io.orthant.server.replica.protocol.ReplicaMessages.ChunkResponse;
+import io.orthant.server.replica.protocol.ReplicaMessages.SnapshotOffer;
 import io.orthant.server.replica.range.Outcome;
+import io.orthant.server.simulated.SimulatedNetwork.Interceptor;
+import io.orthant.server.simulated.SimulatedProcess;
+import io.orthant.server.transport.Transport;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -45,6 +50,44 @@ class SnapshotPinTest extends AdmissionFixture {
         assertThat(requests)
                 .extracting(ChunkRequest::transferId)
                 .containsOnly(requests.getFirst().transferId());
+    }
+
+    /** The test plays a member that is too slow to catch up, and so starts one transfer after another. */
+    @Test
+    void laterTransfersDoNotKeepTheFilesOfTheFirst() {
+        addRandomUsers(20_000);
+        saveImage();
+        List<SnapshotOffer> offers = new ArrayList<>();
+        List<ChunkResponse> responses = new ArrayList<>();
+        simulation.getNetwork().setInterceptor((_, _, message) -> switch (message) {
+            case SnapshotOffer offer when offers.add(offer) -> Interceptor.DROP;
+            case ChunkResponse response when responses.add(response) -> Interceptor.DROP;
+            default -> 0;
+        });
+        hosts.get("n1").findReplica(0).changeMembers(Set.of("n1", "n2", "n4"), _ -> {});
+        simulation.waitUntil(() -> !offers.isEmpty(), TIMEOUT);
+        String firstName = offers.getLast().image().files().getFirst().name();
+
+        for (int transferId = 1; transferId <= 9; transferId++) {
+            sendRequest(new ChunkRequest(
+                    transferId, offers.getLast().image().files().getFirst().name(), -1));
+            addRandomUsers(20_000);
+            saveImage();
+            simulation.runFor(Duration.ofSeconds(3));
+        }
+        assertThat(listImageFiles()).doesNotContain(firstName);
+        sendRequest(new ChunkRequest(10, firstName, 0));
+        simulation.runFor(Duration.ofSeconds(1));
+
+        assertThat(responses.getLast().transferId()).isEqualTo(10);
+        assertThat(responses.getLast().bytes()).isNull();
+    }
+
+    private void sendRequest(ChunkRequest request) {
+        SimulatedProcess receiver = processes.get("n4");
+        receiver.getEnvironment()
+                .loop()
+                .execute(() -> receiver.getTransport().send("n1", Transport.Lane.BULK, request));
     }
 
     private void addRandomUsers(int userCount) {

@@ -17,7 +17,6 @@ import io.orthant.server.runtime.Workers.Priority;
 import io.orthant.server.transport.Transport;
 import java.util.Collection;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -46,7 +45,9 @@ public final class SnapshotSender {
 
     /** The pinned files of the images that one recipient was offered. */
     private static final class OfferedFiles {
-        final Set<String> names = new HashSet<>();
+        /** The time of each file's last offer. */
+        final Map<String, Long> offerNanosByName = new HashMap<>();
+
         long imageIndex;
         long transferEndNanos;
 
@@ -87,8 +88,10 @@ public final class SnapshotSender {
                 environment.workers().execute(Priority.BACKGROUND, pin.file()::release);
             }
         }
-        offeredFiles.values().forEach(offered -> offered.names.retainAll(pins.keySet()));
-        offeredFiles.values().removeIf(offered -> offered.names.isEmpty());
+        offeredFiles
+                .values()
+                .forEach(offered -> offered.offerNanosByName.keySet().retainAll(pins.keySet()));
+        offeredFiles.values().removeIf(offered -> offered.offerNanosByName.isEmpty());
         offerNanos.values().removeIf(nanos -> nowNanos - nanos > OFFER_INTERVAL_NANOS);
         for (Replica replica : replicas) {
             Leader leader = replica.getRaft().getLeaderRole();
@@ -150,8 +153,11 @@ public final class SnapshotSender {
     private void recordTransfer(String nodeId, ChunkRequest request) {
         long nowNanos = environment.loop().getNanoTime();
         offeredFiles.forEach((recipient, offered) -> {
-            if (recipient.member().nodeId().equals(nodeId) && offered.names.contains(request.fileName())) {
-                offered.names.forEach(name -> pins.computeIfPresent(name, (_, pin) -> new Pin(pin.file(), nowNanos)));
+            if (recipient.member().nodeId().equals(nodeId)
+                    && offered.offerNanosByName.containsKey(request.fileName())) {
+                offered.offerNanosByName
+                        .keySet()
+                        .forEach(name -> pins.computeIfPresent(name, (_, pin) -> new Pin(pin.file(), nowNanos)));
                 offered.transferEndNanos = nowNanos + TRANSFER_TIMEOUT_NANOS;
                 getPacer(nodeId).recordTransfer(recipient.rangeId(), nowNanos);
                 checkpointer
@@ -199,11 +205,15 @@ public final class SnapshotSender {
         if (isLarge && !getPacer(member.nodeId()).tryAcquire(replica.getRangeId(), imageBytes, nowNanos)) {
             return;
         }
+        if (nowNanos - offered.transferEndNanos >= 0) {
+            // A member that never catches up would otherwise keep the files of all its earlier transfers on this disk.
+            offered.offerNanosByName.values().removeIf(nanos -> nowNanos - nanos > PIN_NANOS);
+        }
         offerNanos.put(recipient, nowNanos);
         offered.imageIndex = image.index();
         checkpointer.getLogHolds().recordOffer(replica, member.replicaId(), image.index(), nowNanos);
         for (SegmentFile file : replica.getPersistence().getFiles()) {
-            offered.names.add(file.getName());
+            offered.offerNanosByName.put(file.getName(), nowNanos);
             if (pins.put(file.getName(), new Pin(file, nowNanos)) == null) {
                 file.retain();
             }
