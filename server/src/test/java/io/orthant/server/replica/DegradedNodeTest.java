@@ -35,6 +35,26 @@ class DegradedNodeTest extends AdmissionFixture {
     }
 
     @Test
+    void slowLeaderSpreadsItsRangesIfTheGroupHasSeveralLeaders() {
+        for (int chunkIndex = 7; chunkIndex > 0; chunkIndex--) {
+            split(chunkIndex);
+        }
+        simulation.runFor(Duration.ofSeconds(2));
+        hosts.get("n1").findReplica(1).transferLeadership("n2");
+        hosts.get("n1").findReplica(2).transferLeadership("n3");
+        simulation.runFor(Duration.ofSeconds(1));
+
+        throttleNodes(10, 100, 24, "n1");
+
+        assertThat(IntStream.range(0, 8)
+                        .mapToObj(
+                                rangeId -> hosts.get("n3").findReplica(rangeId).getLeaderNodeId()))
+                .containsOnly("n2", "n3")
+                .filteredOn("n2"::equals)
+                .hasSize(4);
+    }
+
+    @Test
     void busyLeaderStays() {
         addUsers(0, 1);
         simulation.setCostModel(new CostModel(0, 0, 0, 0, 10_000_000, 1, 0, 0));

@@ -70,7 +70,7 @@ final class CompetingWork implements AutoCloseable {
         this.run = run;
         token = cluster.getLauncher().getSecurityDirectory() == null
                 ? null
-                : cluster.getClient().getAdmin().createToken("competitor", "admin");
+                : cluster.getClient().getAdmin().createToken("competitor-" + System.currentTimeMillis(), "admin");
         client = cluster.getLauncher().createClientBuilder().token(token).build();
     }
 

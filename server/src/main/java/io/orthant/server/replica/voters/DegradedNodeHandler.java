@@ -7,7 +7,13 @@ import io.orthant.server.replica.group.ReplicaRegistry;
 import io.orthant.server.replica.range.RangeDescriptor;
 import io.orthant.server.replica.range.ReplicaTicks;
 import io.orthant.server.runtime.EventLoop;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -76,7 +82,12 @@ public final class DegradedNodeHandler {
         host.getChannel().setDegraded(isDegraded());
         if ((isSlow || host.isWarmingUp()) && !host.isFrozen() && nowNanos - nextHandoverNanos >= 0) {
             nextHandoverNanos = nowNanos + HANDOVER_PERIOD_NANOS;
-            host.getReplicas().forEach(this::handOverLeadership);
+            host.getReplicas().stream()
+                    // No update waits for the controller, and its successor would be as busy and start without its
+                    // measurements.
+                    .filter(replica -> replica.getRangeId() != RangeDescriptor.SYSTEM_RANGE_ID)
+                    .collect(Collectors.groupingBy(this::listTargets, LinkedHashMap::new, Collectors.toList()))
+                    .forEach(DegradedNodeHandler::handOverLeaderships);
         }
     }
 
@@ -86,17 +97,34 @@ public final class DegradedNodeHandler {
         delayShare += weight * (1 - (double) explainedNanos / periodNanos - delayShare);
     }
 
-    /** The order of the node IDs gives all ranges of a group one leader. Only the first in-sync voter starts a transfer. */
-    private void handOverLeadership(Replica replica) {
-        // No update waits for the controller, and its successor would be as busy and start without its measurements.
-        if (!replica.isLeader() || replica.getRangeId() == RangeDescriptor.SYSTEM_RANGE_ID) {
-            return;
-        }
+    private List<String> listTargets(Replica replica) {
         RaftChannel channel = host.getChannel();
-        replica.getLatestConfiguration().getVoters().stream()
+        return replica.getLatestConfiguration().getVoters().stream()
                 .map(Member::nodeId)
                 .filter(nodeId -> !nodeId.equals(host.getEnvironment().nodeId()) && !channel.isDegraded(nodeId))
                 .sorted()
-                .forEach(replica::transferLeadership);
+                .toList();
+    }
+
+    /**
+     * A group with one leader keeps one, the first of {@code targetNodeIds}. If its targets lead some of its ranges already, each range goes to the one
+     * that leads the fewest. Only the first in-sync target starts a transfer.
+     */
+    private static void handOverLeaderships(List<String> targetNodeIds, List<Replica> group) {
+        Map<String, Integer> leadershipCounts = new HashMap<>();
+        group.stream()
+                .map(Replica::getLeaderNodeId)
+                .filter(nodeId -> nodeId != null && targetNodeIds.contains(nodeId))
+                .forEach(nodeId -> leadershipCounts.merge(nodeId, 1, Integer::sum));
+        for (Replica replica : group) {
+            if (replica.isLeader() && !targetNodeIds.isEmpty()) {
+                List<String> nodeIds = targetNodeIds.stream()
+                        .sorted(Comparator.comparingInt(
+                                nodeId -> leadershipCounts.getOrDefault(nodeId, Integer.MAX_VALUE)))
+                        .toList();
+                leadershipCounts.computeIfPresent(nodeIds.getFirst(), (_, count) -> count + 1);
+                nodeIds.forEach(replica::transferLeadership);
+            }
+        }
     }
 }
