@@ -32,9 +32,13 @@ A late tick counts as 300 ms at most, so one garbage collection moves nothing. A
 
 The rows differ in other changes too. Plain HTTP updates that enter at the throttled node still took up to 1.2 s; the clients avoid it.
 
-**The signal does not tell a throttled loop from a busy one.** In the simulated sudden start of 200 nodes, busy relays caused 10 and 40 transfers in 15 s, for seeds 1 and 2. Update goodput was the same with and without them,
-85 against 83 and 131 against 132 per second summed over three windows, but the count p99 of the last window was 368 against 208 ms, and 768 against 512, since the new leaders run cold code. The loop's CPU time would tell the two apart; the simulator has no such clock.
+**At first the signal did not tell a throttled loop from a busy one.** In the simulated sudden start of 200 nodes, busy relays caused 10 and 40 transfers in 15 s, for seeds 1 and 2. Update goodput was the same with and without them,
+85 against 83 and 131 against 132 per second summed over three windows, but the count p99 of the last window was 368 against 208 ms, and 768 against 512, since the new leaders run cold code. Now only the delay that the loop's own CPU time does not explain counts.
+In the simulated overload of 32 nodes, that left no election of 5 to 10, though the admission changed in the same build.
 On 1,000 nodes the controller changed during the start, which is what a busy controller must not do, so the system range is now exempt.
+
+All leaderships of a group at first went to one follower. On 12 machines with two slow ones, two nodes then led 66 of 402 ranges each, and their event loops, at 0.87 cores, limited the update rate.
+Now each range goes to the follower that leads the fewest, unless the group has one leader. That was not measured again.
 
 ## Disks
 
@@ -57,4 +61,8 @@ I first required twice the threshold of a target. With disks of 700 MiB and a he
 | The same, but the space is in the ID dictionaries of 6 million sparse users | The drop frees nothing. Only deleting users or more space helps |
 
 Not built: a preallocated file that a node deletes when another program has filled its disk. That node still exits, and its ranges go on without it.
-A refused update gets its 429 only at its timeout, since the entry node retries it in case the replica moves.
+A large write that a low disk refuses gets its 429 only at its timeout, since the entry node retries it in case the replica moves. A read-only range refuses at once.
+
+**Snapshots kept replaced files.** On 12 machines, a node of half the speed fetched one snapshot after another, and two others each held 10 GB beyond their segment files until their disks were full.
+Each chunk request renewed the pins of every file that the member had ever been offered; `SnapshotPinTest` shows it. That this was all of the 10 GB is not confirmed.
+Releasing such pins at a low disk was rejected: that node must send snapshots to be relieved of its replicas.

@@ -27,6 +27,6 @@ had all replicas of each late range probed, and each probe compared every replic
 | A token bucket for resends | Not built. Each of 1,000 entry nodes would start with tokens for all its requests. A part now has one copy per silent relay, refusal or loss, and the window bounds the parts |
 | Wait 600 ms for a relay only while updates queue for the window | The window is large after a warm-up, so a latency of 500 ms replaced 2,700 parts in 2 s. A paused relay would also fill the window, and so slow its own replacement |
 | Take every latency as a sample | Not built. The replacement of a paused relay would raise the timeout for the next one. A request that a substitute has answered is no sample |
-| Drop expired frames at the receiver | Not built. It needs the offset between two monotonic clocks, and a suspended machine would get all its writes dropped |
+| Drop expired frames in the receiver's transport | Not built. Write frames share its frames with Raft's messages, which have no deadline. `WriteService` drops them instead, after decoding. It takes the lowest difference between the two clocks as their offset, and starts anew after 500 ms of drops, or a suspended machine would lose all its writes. The gain was not measured |
 
 A leader that is cut off from its followers but still answers pings is now found only when it steps down after 1.4 s, or a count learns of its successor. That can be 0.7 s later than before.

@@ -72,7 +72,7 @@ Three nodes on two cores, and the Java client with [its retries](client-retry-bu
 | Cores for HTTP; for parsing | 0.13; 0.31 | 0.12; 0.33 | 0.15; 0.39 | 0.23; 0.36 | |
 
 The rows are in order of time, and the compiler still took 0.3 to 0.15 cores, which is why goodput rises. Parsing 3,000 requests would take 1.4 cores, so large bodies are refused unparsed.
-That cannot tell ranges apart. It is therefore off while blocked ranges are the only cause, or updates that bypass the window are fast; the first large update of another range can still be refused.
+That at first could not tell ranges apart, so the first large update of a healthy range could get 429. Now the node reads only the first user ID of the body, and refuses if a running update has its range.
 
 A second run first measured 391 requests/s in a ramp, and then served 488 at twice and 503 at five times that. Five seconds after each overload, the p99 was 36 and 26 ms, with no error.
 The clients' budget and the nodes' admission were not measured separately.
@@ -90,6 +90,40 @@ They shared seven cores, with heaps of 128 MiB, no warm-up and 34 ranges. The Ja
 An import of 1.4 million pairs succeeded during the overload, in 16 s. The median node had 34 to 38 connections, and under 10,000 parts were resent in all. So the cluster recovers under load,
 but 32 cold JVMs on seven cores serve almost nothing for the first half minute. I guess that their compilers take the cores; it was not profiled.
 
-## Not covered
+## Refusing sooner
 
-Imports and Kafka consumers bypass the queue, because they wait for their batches. Hundreds of consumers that start together on a cold cluster resemble the row with one queue per entry node; that was not run.
+A queue cannot tell an overload from an election by its length, which is why it waited 2 s.
+
+| Rule | Result |
+|---|---|
+| Refuse when the predicted wait exceeds 1 s | Not built. While a slow node still leads, the throughput is a tenth, and the prediction ten times too long |
+| **The queue grows by half of the throughput for two periods of 240 ms, and the throughput has not fallen** | Chosen (`QueueTrend`). In *warm*, the update p99 of the first 5 s of the overload fell from 2,145 to 637 ms, at a goodput of 1,030 and 1,059. In *cold*, that of seconds 5 to 10 fell from 2,464 to 947 ms |
+
+Those two builds also differ in the [handover of busy nodes](degraded-machines.md), and in other work. At 25 requests/s per entry node the periods are too noisy, and the rule of 2 s decides as before.
+
+## The queue in the sockets
+
+On real processes that changed little, since the backlog was not in this queue. I sent a probe of 5,000 pairs on a new connection 20 times a second, beside the Java client at five times the capacity,
+on three nodes that share two cores. Each row is one run, on a host that withheld 0 to 22% of the time, so the goodput is not comparable between rows.
+
+| Build | The probe's latency | Goodput |
+|---|---|---|
+| Unparsed refusals only if every range is saturated | 6 to 14 s, also for a 429. Counts of the same client timed out for 25 s | About 100% |
+| The length of the HTTP thread's batch counts as a wait; 512 accepts per batch instead of 16 | 2 to 15 s, with 900 connections in the accept queue | About 100% |
+| The limit for that wait is 100 ms whenever the admission queue is full | 0.1 to 3.9 s, in waves | **60 to 85%**, beside a profiler |
+| **And the HTTP threads have a niceness of -5** | From the sixth second on, a median 429 of 4 ms, and successes of 0.7 to 1 s | 57% in the first 4 s, then 83% and 110% |
+
+At twice the capacity, the last build served 108 to 121%, and refused in 1 to 11 ms from the third second on. The capacity is that of the minute before, and rises as code is compiled. Five seconds after each overload the p99 was under 50 ms.
+
+- **The HTTP thread had a fair share,** 0.08 cores per node, and a refusal cost it about 200 µs of cold code, spread over Netty, the response and the kernel. So it could not refuse as fast as requests came.
+- **My first guess was that the batches were short.** They were not: the limit of 100 ms applied only after an unparsed refusal, and I infer that those had stopped because one range got no updates.
+- **Refusing by the socket delay alone wastes capacity,** because a long batch refuses everything and the workers then idle. The priority needs `RLIMIT_NICE`, as the event loop's does; without it, the third row applies.
+- The first three seconds of a fivefold overload still have refusals after 1 to 2 s. The client opens a thousand connections then, and the path of a refusal is not compiled.
+
+## Streams and imports
+
+A Kafka consumer that catches up fills any capacity. When it bypassed the queue, its backlog was in the logs, where all updates waited behind it. Treating it as an ordinary update would instead make the queue overloaded, and refuse the others.
+So it has a second queue. In `UpdateAdmissionTest`, 1,000 partitions that catch up leave other updates under 1 s, and the range stays busy. This was not measured on real processes.
+
+The batches of an import take up to seconds, so in the window they would count as late and block their ranges for updates. They have a gate of their own, and an import keeps one batch in flight while the queue is full.
+A node-wide limit of one batch was rejected on paper: 32 imports would wait for their turn until their timeouts.
