@@ -1,5 +1,7 @@
 # Bounding a node's peers
 
+This left the fallbacks of counts unbounded; [the next run on 1,000 nodes](thousand-nodes.md) found them.
+
 ## Problem
 
 In the [collapse](reproducing-the-collapse.md) of 1,000 nodes, the median node had over 1,000 connections. Beside the write path, the control plane opened them, and always when the cluster was already late:

@@ -93,3 +93,31 @@ I have not profiled it. The suspects are the optimizing compiler's lower priorit
 
 In three of these runs, the p99 relative to the later steady one was 3.7, 4.2 and 1.8 beside expensive queries, 2.8, 2.2 and 2.3 beside splits, 2.0, 2.2 and 1.1 beside moves,
 and 1.8, 1.0 and 1.2 beside deletions.
+
+## A third of a core
+
+In the `wide` profile, 25 nodes share 8 cores. Twelve nodes on four cores all abandoned their warm-up after 60 s **with no operation done**. On one whole core, with TLS, it had done 2,101 of 8,810 after 95 s:
+
+| CPU seconds of those 97 | |
+|---|---|
+| C2, with 3,772 compilations | 47. It reached `Bitsets.count` after 61 s, behind the code of jar files, lambdas, key derivation and Netty |
+| C1 | 10 |
+| G1's refinement thread | 4.8. It spins on `Heap_lock.try_lock()` while a preempted thread of the warm-up, at niceness 19, holds that lock. On a third of a core it took 60% of the CPU time for 20 s |
+
+Each row below is one run of three nodes on one core: 60 s of warm-up, a load of 1.2 million users, and then at once 300 counts/s and 10,000 updates/s. The rows ran side by side, in two sets, on a busy machine.
+
+| Variant | Load, s | Answered counts/s | The count p99 is below 1 s after |
+|---|---|---|---|
+| Before | 57 | 35 in 80 s | Never |
+| The evaluator's warm-up runs first and outlasts the timeout; no refinement thread | 56 | 201 in 100 s | Never |
+| And C2's thresholds are 20 times as high, except in `io.orthant.bitmap` | 55, 56 | 186 in 80 s, 180 in 100 s | Never |
+| And instead C2 compiles only that package, and AES-GCM | 42 | 268 in 80 s | 60 s |
+| **And instead C2 inlines less** | 41 | 266 in 100 s | 50 s |
+| That, with thresholds four times as high | 42 | 263 in 100 s | 60 s |
+
+The two changes of the second row were not measured separately. The longest collection took 270 to 470 ms with or without the refinement thread, on these starved nodes.
+
+**A wrong turn.** I took the fourth row to [1,000 nodes](thousand-nodes.md) without measuring its steady state. Its event loops then took 81 cores at 200 counts/s and 500,000 updates/s, where the whole of release 0.3.0
+had taken 102 to 116. A method that C2 has refused stays refused, so the limit cannot be lifted later. It was never committed.
+
+What less inlining costs a compiled node was not measured, so only nodes of one core get it.
