@@ -28,6 +28,19 @@ The placeholder is an empty store, so reading it would give a wrong count. Two p
 
 Reading the code for this showed an older race. A worker that met damage closed the store before the exclusive tasks that had waited for it, such as the start of a checkpoint. The close now queues behind them.
 
+## Measurement
+
+Three nodes with 633 million analyst pairs, 1.3 GB of files each, and the load generator shared 8 cores, at 100,000 pairs/s and 20 counts/s. One node was killed, and started again 5 s later. One run, with 0 wrong answers and no failed request after the kill:
+
+| Seconds after the start | |
+|---|---|
+| 6.0 | The log is read and the files are open |
+| 8.0 | All replicas are in sync |
+| 28 | The tags are loaded, which is when the votes used to return |
+| 65 | Ready. The warm-up has the lowest priority, and ran into its limit on these busy cores |
+
+The load itself took 15 s of CPU in another start, or 24 ns per pair, so most of those 22 s was waiting for cores.
+
 ## Tests
 
 `DeferredLoadTest` commits writes with one loading and one loaded replica. Half of the simulator's runs give each load up to 1.5 s.

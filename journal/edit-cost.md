@@ -49,6 +49,32 @@ Jackson cannot skip input, so the scanner cuts the array out, and Jackson parses
 **A collapse under backlog.** When the node fell behind, its event loop went from 140 to 310 ns per pair. A write reserves heap for the names that it might create, at 38 bytes per byte of its batch. That used up the budget with about 300,000 pairs
 in flight, and from then on the loop looked up every name. Now the coarse bound may take an eighth of the budget, and the next one counts each name once, which admits nine times as many pairs. This follows from the profile and the code; it was not timed again by itself.
 
+## One node
+
+With the node and the generator on 8 cores each, and 7 to 11% of the time withheld by the host, two runs acknowledged 4.27 and 4.77, and then 5.04, 4.80 and 4.54 million pairs/s, of 5 or 6 million offered. All final tag sizes were right.
+The node used 5.3 to 6.6 cores, or 1.25 to 1.3 µs per pair. **So 5 million was reached in one window, and is not held.**
+
+The stage `apply` had most of the latency, so I suspected the serial phase of the hottest range, and added a split for any range above a million pairs/s. No range split in the second run, and the rule was removed: the two hottest ranges have only a quarter of the pairs each,
+which is a fifth of what their serial phase can take. Why it did not fire at 1.2 million was not examined.
+
+## Allocation
+
+On twelve machines with 402 ranges the collector took 15 of 57 cores at 5.3 million pairs/s. An allocation profile of three nodes with 64 ranges showed about 1,100 bytes per submitted pair, much of it for each batch of a few pairs.
+An object per update, arrays of a fixed size per batch, a copy of each run's edits and the growth of the request's batch were about 200 of those, and have been removed or reduced. The gain was not measured.
+
+## Growth
+
+One node, on a machine so busy that only the sizes are useful. Each tag has one member in each range.
+
+| Tags | Ranges | Native memory, MiB | Bytes per tag and range | Names, MiB |
+|---|---|---|---|---|
+| 60,000 | 8 | 24 | 52 | 6 |
+| 60,000 | 64 | 182 | 50 | 6 |
+| 600,000 | 8 | 160 | 35 | 56 |
+| 600,000 | 64 | 1,207 | 33 | 56 |
+
+A slot and one unit of rows are 32 bytes; the rest is probably the edit stream and spare capacity of the replayed log. At ten times the update rate, a pair costs no more: applying took 0.65 to 0.72 µs per pair and replica at 500,000 pairs/s on three nodes, and 0.52 to 0.58 at 5 million on one.
+
 ## Not built
 
 | Idea | Why not |

@@ -60,3 +60,6 @@ a position in a sort and three cache misses in the dictionary, where a dense ID 
 
 Three nodes, 422 million analyst pairs, 65 s and 343 CPU seconds: 30% applying, 17% checkpoints, 17% compilers, 10% event loops, 7% the log, 6% the collector. The largest single item, at 5%, was growing the log's buffer for each batch, with its page faults.
 The log now keeps a large buffer while large batches go on.
+
+The generator loads users in ID order, so one or two ranges take all of it, and each applies a long run on one thread. The full load's 343 s are 11 s per 2^21 users, and one thread applies those in 13 s. That suggested spreading a run's edits over half of the cores.
+It was built and dropped. One node loaded the 422 million pairs in 45, 43, 42 and 32 s without it, and in 39, 44, 34 and 35 s with it, alternately, for 2 to 13% more CPU time. The order phase, nearly half of a run, stays serial, and the host's noise exceeded the rest.
