@@ -47,6 +47,7 @@ final class FaultBenchmarkCommand implements Callable<Integer> {
 
     private static final int IMPORT_THREAD_COUNT = 16;
     private static final int ANALYST_CORE_COUNT = 8;
+    private static final int EXTENSION_SECONDS = 15;
     private static final int BURST_SIZE = 300;
     private static final int EXPORT_COUNT = 300;
     private static final int STALLED_EXPORT_COUNT = 30;
@@ -246,22 +247,24 @@ final class FaultBenchmarkCommand implements Callable<Integer> {
             int firstEventIndex = player.getEvents().size();
             player.prepareScenario(scenario);
             double warmUp = index == 0 ? warmUpSeconds : 1;
-            Measurement measurement =
+            List<Measurement> parts =
                     measureScenario(run, countClient, player, scenario, scenario == Scenario.COLD_START ? 0 : warmUp);
             List<String> failures = competitor.drainFailures();
             summary.addScenario(
                     scenario,
-                    measurement,
+                    parts,
                     player.getEvents()
                             .subList(firstEventIndex, player.getEvents().size()),
                     failures.size(),
                     competitor.getOverloadGoodput());
             Files.writeString(workDirectory.resolve("summary.txt"), summary.getText());
-            report.printMeasurement(measurement);
-            report.printEvents(measurement, player.getEvents());
+            for (Measurement part : parts) {
+                report.printMeasurement(part);
+                report.printEvents(part, player.getEvents());
+            }
             failures.stream().distinct().forEach(failure -> output.println("failed: " + failure));
             // A run that is interrupted keeps its samples, with no answer checked.
-            measurements.add(measurement);
+            measurements.addAll(parts);
             new BenchmarkResult(
                             BenchmarkResult.FORMAT_VERSION,
                             dataset,
@@ -279,7 +282,8 @@ final class FaultBenchmarkCommand implements Callable<Integer> {
         return areTagsRight && result.check().wrongCount() == 0;
     }
 
-    private Measurement measureScenario(
+    /** Returns further measurements, with pauses of about a second between them, if the scenario outlasts the first. */
+    private List<Measurement> measureScenario(
             BenchmarkRun run, OrthantClient countClient, ScenarioPlayer player, Scenario scenario, double warmUp)
             throws IOException {
         boolean hasExports = scenario == Scenario.EXPORTS;
@@ -295,19 +299,25 @@ final class FaultBenchmarkCommand implements Callable<Integer> {
                 },
                 Thread.ofPlatform().daemon()::start);
         LoadSettings defaults = LoadSettings.createDefaults(run.getDataset());
-        Measurement measurement = run.measureLoad(
-                new LoadSettings(
-                        warmUp,
-                        player.getDurationSeconds(scenario),
-                        isIdle ? 0 : Objects.requireNonNullElse(countsPerSecond, (double) profile.getCountsPerSecond()),
-                        isIdle ? 0 : Objects.requireNonNullElse(updatesPerSecond, defaults.updatesPerSecond()),
-                        defaults.connectionCount(),
-                        scenario == Scenario.BURSTS ? BURST_SIZE : 0,
-                        hasExports ? EXPORT_COUNT : 0,
-                        hasExports ? STALLED_EXPORT_COUNT : 0,
-                        defaults.repeatShare()),
-                countClient);
+        List<Measurement> parts = new ArrayList<>();
+        do {
+            parts.add(run.measureLoad(
+                    new LoadSettings(
+                            parts.isEmpty() ? warmUp : 0,
+                            parts.isEmpty() ? player.getDurationSeconds(scenario) : EXTENSION_SECONDS,
+                            isIdle
+                                    ? 0
+                                    : Objects.requireNonNullElse(
+                                            countsPerSecond, (double) profile.getCountsPerSecond()),
+                            isIdle ? 0 : Objects.requireNonNullElse(updatesPerSecond, defaults.updatesPerSecond()),
+                            defaults.connectionCount(),
+                            scenario == Scenario.BURSTS ? BURST_SIZE : 0,
+                            hasExports ? EXPORT_COUNT : 0,
+                            hasExports ? STALLED_EXPORT_COUNT : 0,
+                            defaults.repeatShare()),
+                    countClient));
+        } while (!playing.isDone());
         playing.join();
-        return measurement;
+        return parts;
     }
 }

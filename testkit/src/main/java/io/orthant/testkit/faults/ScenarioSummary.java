@@ -8,6 +8,7 @@ import io.orthant.benchmarks.result.Samples;
 import java.util.List;
 import java.util.Locale;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 
 /** A table with one row per scenario, and one per event for the counts that started during it. */
 final class ScenarioSummary {
@@ -19,15 +20,19 @@ final class ScenarioSummary {
 
     void addScenario(
             Scenario scenario,
-            Measurement measurement,
+            List<Measurement> parts,
             List<Event> events,
             int otherFailureCount,
             double overloadGoodput) {
-        Samples counts = measurement.getSamples(RequestKind.COUNT);
-        double seconds = measurement.settings().durationSeconds();
-        LatencySummary whole = measurement.summarize(RequestKind.COUNT);
-        LatencySummary exports = measurement.summarize(RequestKind.EXPORT);
-        LatencySummary bursts = measurement.summarize(RequestKind.BURST_COUNT);
+        double startSeconds = parts.getFirst().startEpochSeconds();
+        double seconds = parts.getLast().startEpochSeconds()
+                - startSeconds
+                + parts.getLast().settings().durationSeconds();
+        Samples counts = joinSamples(parts, RequestKind.COUNT);
+        Samples updates = joinSamples(parts, RequestKind.UPDATE);
+        LatencySummary whole = counts.summarize(0, seconds);
+        LatencySummary exports = joinSamples(parts, RequestKind.EXPORT).summarize(0, seconds);
+        LatencySummary bursts = joinSamples(parts, RequestKind.BURST_COUNT).summarize(0, seconds);
         if (scenario == Scenario.STEADY) {
             steadyP99 = whole.p99();
         }
@@ -35,22 +40,22 @@ final class ScenarioSummary {
                 + whole.failureCount()
                 + exports.failureCount()
                 + bursts.failureCount()
-                + measurement.summarize(RequestKind.UPDATE).failureCount();
+                + updates.summarize(0, seconds).failureCount();
         text.append(String.format(
                 Locale.ROOT,
                 "%s: %d, %.0f/%.0f",
                 scenario.getLabel(),
                 failureCount,
                 findWorstP99(counts, seconds),
-                findWorstP99(measurement.getSamples(RequestKind.UPDATE), seconds)));
+                findWorstP99(updates, seconds)));
         if (events.isEmpty()) {
             appendPeriod("all", seconds, whole);
         }
         for (Event event : events) {
-            double from = event.fromEpochSeconds() - measurement.startEpochSeconds();
-            double to = event.toEpochSeconds() - measurement.startEpochSeconds();
+            double from = event.fromEpochSeconds() - startSeconds;
+            double to = event.toEpochSeconds() - startSeconds;
             String name = event.name().equals(scenario.getLabel()) ? "event" : event.name();
-            appendPeriod(to > seconds ? name + " (outlasted the load)" : name, to - from, counts.summarize(from, to));
+            appendPeriod(name, to - from, counts.summarize(from, to));
         }
         if (scenario == Scenario.OVERLOAD) {
             text.append(String.format(Locale.ROOT, " | second client: %.0f counts/s answered", overloadGoodput));
@@ -62,14 +67,32 @@ final class ScenarioSummary {
             text.append(String.format(
                     Locale.ROOT, " | %d exports, median %.1f s", exports.requestCount(), exports.p50() / 1e3));
         }
-        if (!measurement.errorCounts().isEmpty()) {
-            text.append(" | ").append(measurement.errorCounts());
-        }
+        parts.stream()
+                .map(Measurement::errorCounts)
+                .filter(errors -> !errors.isEmpty())
+                .forEach(errors -> text.append(" | ").append(errors));
         text.append('\n');
     }
 
     String getText() {
         return text.toString();
+    }
+
+    /** The times of the result count from the start of the first part. */
+    private static Samples joinSamples(List<Measurement> parts, RequestKind kind) {
+        return parts.stream()
+                .map(part -> {
+                    long offsetMicros =
+                            (long) ((part.startEpochSeconds() - parts.getFirst().startEpochSeconds()) * 1e6);
+                    Samples samples = part.getSamples(kind);
+                    return new Samples(
+                            LongStream.of(samples.scheduledMicros())
+                                    .map(micros -> micros + offsetMicros)
+                                    .toArray(),
+                            samples.latencyMicros());
+                })
+                .reduce(Samples::merge)
+                .orElseThrow();
     }
 
     private static double findWorstP99(Samples samples, double seconds) {
