@@ -14,7 +14,7 @@ In a trial, a token for counts listed other teams' audiences, and read one perso
 
 `ReadScope` has all rules and travels in `ReadOptions`. Every expression of a caller becomes an `Expansion`, whose constructor checks it. Listings and breakdowns send their narrowed prefixes to
 the ranges, since filtering afterwards breaks `limit`, `next_tag` and the pruning of `top`. `GroupsTest` fails for an operation of the OpenAPI file that it does not classify, and sends each read with tags
-and definitions that hold a marker word.
+and definitions that hold a marker word. With six checks removed at once, 8 of its 14 tests failed.
 
 Reading the code found four paths that name tags without being asked: suggestions for a misspelled tag, also in the trial of a save; those for a definition; the dependents of a deleted definition;
 and `tag_incomplete`, which names all targets of a concurrent operation. The last has no test.
