@@ -7,6 +7,7 @@ import io.orthant.bitmap.storage.EditPosition;
 import io.orthant.bitmap.storage.RangeVersion;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
@@ -319,6 +320,11 @@ final class ChangeCounter {
         if (column != null && codeSet != 0) {
             column.addCounts(workspace, counts, probedRows, codeSet);
             tagIds = column.tags().listOtherTags(tagIds);
+            Objects.requireNonNull(binder.storedSets)
+                    .recordColumnUse(
+                            column,
+                            (Long.bitCount(codeSet) - 1)
+                                    * (TagProber.OPEN_COST + counts.length * TagProber.BITSET_COST));
         } else if (binder.storedSets != null && part.window() != null) {
             Operand digits = binder.storedSets.findSet(workspace, part.window(), 0, maxCount, false);
             if (digits != null) {

@@ -18,6 +18,7 @@ import java.util.Arrays;
  * @param rowCounts for each code, about the number of its rows
  */
 record Column(
+        StoredColumn source,
         ColumnTags tags,
         BitCodes codes,
         long cache,

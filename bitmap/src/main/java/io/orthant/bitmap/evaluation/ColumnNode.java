@@ -7,6 +7,9 @@ final class ColumnNode extends Node {
     /** One scan of one tile. Its digits are usually in the CPU cache, since most plans of a pass read them. */
     static final long SCAN_TILE_COST = 600;
 
+    /** Fewer plans each read the digits from memory, which takes longer than reading stored unions (journal/stored-columns.md). */
+    static final int MIN_PASS_PLANS = 6;
+
     private final Column column;
     private final long codeSet;
 

@@ -177,13 +177,15 @@ final class GroupFrame extends Binder.Frame {
     private TagIterator coverTags(StoredSets.Reader reader, TagBlocks blocks) {
         String family = group.isUnion() ? group.family() : null;
         Column column = family == null ? null : reader.findColumn(pass.workspace, family);
-        long codeSet = column == null ? 0 : column.tags().findCodes(blocks.getTagIds());
-        if (family != null && column != null && codeSet != 0) {
+        long codeSet = column == null || pass.planCount < ColumnNode.MIN_PASS_PLANS
+                ? 0
+                : column.tags().findCodes(blocks.getTagIds());
+        if (column != null && codeSet != 0) {
             ColumnNode node = new ColumnNode(pass, column, codeSet);
             long savedCost = column.tags().sumScanCosts(codeSet)
                     - node.scanCost * pass.version.getTileCount() / pass.getTileCount();
             if (savedCost > 0) {
-                reader.recordColumnUse(family, savedCost);
+                reader.recordColumnUse(column, savedCost);
                 addChild(node);
                 operandCount += node.operandCount;
                 return iterateIds(column.tags().listOtherTags(blocks.getTagIds()));

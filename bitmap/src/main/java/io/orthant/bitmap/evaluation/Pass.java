@@ -18,6 +18,7 @@ final class Pass {
     final int fromTile;
     final int toTile;
     final int spanTiles;
+    final int planCount;
 
     /** Changes whenever the scratch memory that nodes have prepared for their scans is released. */
     int generation;
@@ -35,6 +36,7 @@ final class Pass {
         this.version = version;
         this.fromTile = fromTile;
         this.toTile = toTile;
+        this.planCount = planCount;
         spanTiles = planCount <= MAX_PLANS_WITH_FULL_SPANS ? Bitsets.MAX_SPAN_TILES : Bitsets.MAX_SPAN_TILES / 2;
     }
 

@@ -73,6 +73,7 @@ final class StoredColumn extends StoredBitsets {
     private Column createColumn(Operand digits) {
         BitCodes codes = new BitCodes(digits.address, digits.getDigitStride(), digitCount);
         return new Column(
+                this,
                 tags,
                 codes,
                 digits.address + digitCount * digits.getDigitStride(),

@@ -11,6 +11,7 @@ import io.orthant.bitmap.storage.RangeVersion;
 import java.lang.ref.Cleaner;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -352,18 +353,15 @@ public final class StoredSets implements AutoCloseable {
             return column;
         }
 
-        void recordColumnUse(String family, long savedCost) {
-            StoredItem stored = setsByKey.get(computeKey(new Family(family)));
-            if (stored != null) {
-                recordUse(stored, savedCost);
-            }
+        void recordColumnUse(Column column, long savedCost) {
+            recordUse(column.source(), savedCost);
         }
 
         /** Returns the log of {@code family} if it has the edits up to this version. It is discarded once it has cost more than it has saved. */
         @Nullable
         ChangeLog findLog(Workspace workspace, TagBlocks family) {
             if (!(setsByKey.get(computeLogKey(family)) instanceof ChangeLog log)
-                    || !family.hasTagIds(0, log.tags.getTagIds())) {
+                    || !Arrays.equals(family.getTagIds(), log.tags.getTagIds())) {
                 return null;
             }
             long startCost = workspace.cost;

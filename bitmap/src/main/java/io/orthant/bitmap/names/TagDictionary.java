@@ -57,6 +57,9 @@ public final class TagDictionary {
     /** Counts the open pins that are older than the marks. Null while there are no marks. */
     private volatile @Nullable AtomicInteger oldPinCount;
 
+    @SuppressWarnings("unused") // Keeps the JIT from removing the loads.
+    private static int namesSink;
+
     public TagDictionary() {
         createName(new byte[] {(byte) 0xFF});
         createName(new byte[] {(byte) 0xFE});
@@ -90,10 +93,7 @@ public final class TagDictionary {
             for (int index = fromIndex; index < toIndex; index++) {
                 tagIds[index] = NameTable.computeHash(names.get(index), 0, names.get(index).length);
             }
-            // The test keeps the JIT from removing the loads, without a write that all readers would share.
-            if (current.prefetchNames(tagIds, fromIndex, toIndex) == Integer.MIN_VALUE) {
-                Thread.onSpinWait();
-            }
+            namesSink = current.prefetchNames(tagIds, fromIndex, toIndex);
             for (int index = fromIndex; index < toIndex; index++) {
                 tagIds[index] = current.findId(names.get(index), 0, names.get(index).length, tagIds[index]);
             }

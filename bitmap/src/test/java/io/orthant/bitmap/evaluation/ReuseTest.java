@@ -24,6 +24,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
@@ -275,13 +276,12 @@ class ReuseTest {
     @Test
     void countsAnyBandOfAnAttributeFromOneColumnUntilManyUsersHaveSeveralValues() {
         loadTags();
-        for (int round = 0; round < 100; round++) {
-            count("ANY(" + drawValues("a:") + ")");
+        for (int round = 0; round < 20; round++) {
+            countBands(random.nextInt(20));
         }
-        String expression = "ANY(a:3 TO a:29)";
         long useCount = storedSets.getUseCount();
-        assertThat(count(expression).getCostNanos()).isLessThan(5_000);
-        assertThat(storedSets.getUseCount()).isEqualTo(useCount + 1);
+        long costNanos = countBands(21);
+        assertThat(storedSets.getUseCount()).isEqualTo(useCount + ColumnNode.MIN_PASS_PLANS);
 
         for (int round = 0; round < 10; round++) {
             Stores.apply(
@@ -289,10 +289,21 @@ class ReuseTest {
                     Kind.ADD,
                     "a:" + (2 + round),
                     random.longs(200, 0, userCount).toArray());
-            assertThat(count(expression).getResult())
-                    .containsExactly(Stores.count(stores.getFirst().getVersion(), expression));
+            countBands(0);
         }
-        assertThat(count("ANY(a:5 TO a:37)").getCostNanos()).isGreaterThan(5_000);
+        assertThat(countBands(22)).isGreaterThan(2 * costNanos);
+    }
+
+    /** Checks a pass of bands, and returns its cost. */
+    private long countBands(int firstValue) {
+        List<Plan> plans = IntStream.range(firstValue, firstValue + ColumnNode.MIN_PASS_PLANS)
+                .mapToObj(first -> compile("ANY(a:" + first + " TO a:" + (first + 20) + ")"))
+                .toList();
+        RangeVersion version = stores.getFirst().getVersion();
+        SlicedEvaluation<long[]> evaluation = Evaluator.startCounts(plans, version, IdInterval.ALL, options);
+        assertThat(evaluation.finish())
+                .isEqualTo(Evaluator.startCounts(plans, version, IdInterval.ALL).finish());
+        return evaluation.getCostNanos();
     }
 
     /** A set with two digits serves the thresholds up to 3, and one with more replaces it. */

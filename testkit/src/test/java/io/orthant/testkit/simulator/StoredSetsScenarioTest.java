@@ -16,6 +16,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
@@ -72,8 +73,7 @@ class StoredSetsScenarioTest {
             checkWindow(random.nextInt(8), random.nextInt(16, DAY_COUNT), 1);
             checkWindow(random.nextInt(8), random.nextInt(16, DAY_COUNT), random.nextInt(2, 6));
             checkBand(4, 14, 6);
-            checkBand(random.nextInt(6), random.nextInt(12, AGE_COUNT), 0);
-            checkBand(random.nextInt(6), random.nextInt(12, AGE_COUNT), 0);
+            checkBandsInOnePass();
         }
     }
 
@@ -133,6 +133,26 @@ class StoredSetsScenarioTest {
                         daysByUser.getOrDefault(entry.getKey(), new BitSet()).cardinality() >= minDayCount)
                 .count();
         checkCount("ANY(age:" + firstAge + " TO age:" + lastAge + ")" + window, expected);
+    }
+
+    /** Only a pass of several counts scans a column. */
+    private void checkBandsInOnePass() {
+        int lastAge = random.nextInt(12, AGE_COUNT);
+        List<String> expressions = IntStream.range(0, 8)
+                .mapToObj(firstAge ->
+                        "ANY(age:" + firstAge + " TO age:" + lastAge + ") AND NOT new" + random.nextInt(1 << 30))
+                .toList();
+        long[] expected = IntStream.range(0, expressions.size())
+                .mapToLong(firstAge -> agesByUser.values().stream()
+                        .filter(ages -> !ages.get(firstAge, lastAge + 1).isEmpty())
+                        .count())
+                .toArray();
+        ReadOptions options = new ReadOptions(IdInterval.ALL, true, ScenarioOperator.TIMEOUT.toMillis());
+
+        assertThat(scenario.simulation
+                        .awaitResult(operator.getCore("n6").getQueries().countAll(expressions, options))
+                        .counts())
+                .isEqualTo(expected);
     }
 
     private void checkCount(String expression, long expected) {

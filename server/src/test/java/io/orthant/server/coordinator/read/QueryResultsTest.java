@@ -350,9 +350,8 @@ class QueryResultsTest {
     }
 
     /** A node sums its ranges by chunks of names. Every tag is in two ranges, and the pages end inside and at the end of a chunk. */
-    @ParameterizedTest
-    @ValueSource(ints = {1_500, 2_047, 2_048, 10_000})
-    void listsThousandsOfTagsThatDifferByRange(int limit) {
+    @Test
+    void listsThousandsOfTagsThatDifferByRange() {
         ReadCluster small = new ReadCluster(1, 3, FanOut.DEFAULT).createRanges(RANGE_COUNT, RANGE_SIZE);
         List<TagCount> expected = new ArrayList<>();
         for (int index = 0; index < 4_096; index++) {
@@ -361,16 +360,18 @@ class QueryResultsTest {
             expected.add(new TagCount("t" + (10_000 + index), 2));
         }
 
-        List<TagCount> listed = new ArrayList<>();
-        String fromTag = null;
-        do {
-            TagsResponse page = small.simulation.awaitResult(
-                    small.nodes.getLast().queries().listTags("t", fromTag, limit, EVERYWHERE));
-            listed.addAll(page.tags());
-            fromTag = page.nextTag();
-        } while (fromTag != null);
+        for (int limit : new int[] {1_500, 2_047, 2_048, 10_000}) {
+            List<TagCount> listed = new ArrayList<>();
+            String fromTag = null;
+            do {
+                TagsResponse page = small.simulation.awaitResult(
+                        small.nodes.getLast().queries().listTags("t", fromTag, limit, EVERYWHERE));
+                listed.addAll(page.tags());
+                fromTag = page.nextTag();
+            } while (fromTag != null);
 
-        assertThat(listed).isEqualTo(expected);
+            assertThat(listed).isEqualTo(expected);
+        }
     }
 
     /** Tags differ by range, so a tag that one range omits may be the largest in total. */
