@@ -4,12 +4,8 @@ import static io.orthant.bitmap.kernel.Memory.ADDRESS_MASK;
 import static io.orthant.bitmap.kernel.Memory.ADDRESS_SPACE;
 import static io.orthant.bitmap.kernel.Memory.ORDER;
 
-import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
-import java.util.stream.Stream;
 import jdk.incubator.vector.ByteVector;
+import jdk.incubator.vector.IntVector;
 import jdk.incubator.vector.ShortVector;
 import jdk.incubator.vector.VectorMask;
 import jdk.incubator.vector.VectorOperators;
@@ -23,8 +19,8 @@ import jdk.incubator.vector.VectorSpecies;
  * <p>It reads up to 64 bytes after a list, and writes as many after the copied values.
  */
 public final class ListFilter {
-    /** Without AVX-512 VBMI2, the JIT does not compile these vector operations, and the scalar loop runs instead. */
-    public static final boolean IS_VECTORIZED = Bitsets.VECTOR_BYTES == 64 && hasCpuFlag("avx512_vbmi2");
+    /** The JIT compiles the permutation only for AVX-512. Elsewhere the scalar loop runs. */
+    public static final boolean IS_VECTORIZED = Bitsets.COMPRESSES_VECTORS && Bitsets.VECTOR_BYTES == 64;
 
     private static final int SUMMARY_SHIFT = 3;
     public static final int SUMMARY_BYTES = Bitsets.BYTES >> SUMMARY_SHIFT;
@@ -33,6 +29,8 @@ public final class ListFilter {
     private static final int MIN_VECTORIZED_COUNT = 192;
 
     private static final VectorSpecies<Short> SHORTS = ShortVector.SPECIES_512;
+    private static final VectorSpecies<Short> HALF_SHORTS = ShortVector.SPECIES_256;
+    private static final VectorSpecies<Integer> INTS = IntVector.SPECIES_512;
     private static final int WORD_SHIFT = 4;
     private static final int WINDOW_WORDS = 2 * SHORTS.length();
 
@@ -99,9 +97,9 @@ public final class ListFilter {
             int firstWord = Memory.getChar(values, index) >>> shift >>> WORD_SHIFT & -WINDOW_WORDS;
             int lastWord =
                     Memory.getChar(values, (index + laneCount - 1) & Bitsets.OFFSET_MASK) >>> shift >>> WORD_SHIFT;
-            ShortVector vector = ShortVector.fromMemorySegment(
-                    SHORTS, ADDRESS_SPACE, (values & ADDRESS_MASK) + (long) index * Character.BYTES, ORDER);
-            ShortVector bitIndexes = vector.lanewise(VectorOperators.LSHR, shift);
+            long address = (values & ADDRESS_MASK) + (long) index * Character.BYTES;
+            ShortVector bitIndexes = ShortVector.fromMemorySegment(SHORTS, ADDRESS_SPACE, address, ORDER)
+                    .lanewise(VectorOperators.LSHR, shift);
             ShortVector wordIndexes = bitIndexes.lanewise(VectorOperators.LSHR, WORD_SHIFT);
             long window = (bits & ADDRESS_MASK) + (long) firstWord * Short.BYTES;
             ShortVector words = wordIndexes.selectFrom(
@@ -123,19 +121,19 @@ public final class ListFilter {
                             .compare(VectorOperators.NE, (short) 0)
                             .toLong()
                     & ~(-1L << laneCount);
-            vector.compress(VectorMask.fromLong(SHORTS, members))
-                    .intoMemorySegment(
-                            ADDRESS_SPACE, (target + (long) newCount * Character.BYTES) & ADDRESS_MASK, ORDER);
-            newCount += Long.bitCount(members);
+            // The first processors with AVX-512 compress no 16-bit lanes.
+            for (int lane = 0; lane < SHORTS.length(); lane += INTS.length()) {
+                long laneMembers = members >>> lane & (1L << INTS.length()) - 1;
+                ShortVector.fromMemorySegment(
+                                HALF_SHORTS, ADDRESS_SPACE, address + (long) lane * Character.BYTES, ORDER)
+                        .convertShape(VectorOperators.ZERO_EXTEND_S2I, INTS, 0)
+                        .compress(VectorMask.fromLong(INTS, laneMembers))
+                        .convertShape(VectorOperators.I2S, HALF_SHORTS, 0)
+                        .intoMemorySegment(
+                                ADDRESS_SPACE, (target + (long) newCount * Character.BYTES) & ADDRESS_MASK, ORDER);
+                newCount += Long.bitCount(laneMembers);
+            }
         }
         return newCount;
-    }
-
-    private static boolean hasCpuFlag(String flag) {
-        try (Stream<String> lines = Files.lines(Path.of("/proc/cpuinfo"))) {
-            return lines.anyMatch(line -> line.contains(flag));
-        } catch (IOException | UncheckedIOException _) {
-            return false;
-        }
     }
 }
