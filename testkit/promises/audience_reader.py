@@ -78,7 +78,10 @@ class AudienceReader:
 
     def read_crosstab(self, audience: Audience) -> None:
         labels = [[draw_filter(self.population) for _ in range(2)] for _ in range(2)]
-        dimensions = [{"expressions": [{"expression": label.text} for label in each]} for each in labels]
+        dimensions = [
+            {"expressions": [{"name": f"label {index}", "expression": label.text} for index, label in enumerate(each)]}
+            for each in labels
+        ]
         if response := self.send_query("/v1/crosstab", {**audience.build_query(), "dimensions": dimensions}):
             for cell, count in zip(product(*labels), response.parse_json()["counts"], strict=True):
                 self.record_count("crosstab", response, count, audience.expression, *cell)
