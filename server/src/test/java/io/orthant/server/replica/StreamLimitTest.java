@@ -14,7 +14,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class StreamLimitTest extends ReplicaHostFixture {
-    private long sequence;
+    private long lastSequence;
 
     /** The streams must not reach the limit of their memory first. */
     @Override
@@ -36,6 +36,6 @@ class StreamLimitTest extends ReplicaHostFixture {
         List<StreamChange> seeks = IntStream.range(firstIndex, firstIndex + streamCount)
                 .mapToObj(index -> StreamChange.ofSeek("s" + index, new StreamPosition(1, 10, "")))
                 .toList();
-        return propose(0, new Write(IdInterval.ALL, "leader", ++sequence, new Operation.Ingest(seeks, null)));
+        return propose(0, new Write(IdInterval.ALL, "leader", ++lastSequence, new Operation.Ingest(seeks, null)));
     }
 }

@@ -466,6 +466,9 @@ class DataLossScenarioTest {
         assertThat(recoverFromLostDisks(nodeIds.get(0), nodeIds.get(1)).incompleteTags())
                 .isEmpty();
         assertThat(listUsers("saved")).containsExactly(1, RIGHT_ID);
+        // While a range has the staged copy, a read uses it, even if the operation is going to be aborted.
+        scenario.cluster.waitUntilNoDefect(scenario.cluster::findLeak, Duration.ofSeconds(90));
+        assertThat(listUsers("saved")).containsExactly(1, RIGHT_ID);
     }
 
     private long applyTagStep(TagStep step) {
