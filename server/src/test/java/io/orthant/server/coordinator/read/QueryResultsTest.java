@@ -403,7 +403,11 @@ class QueryResultsTest {
         addUsers("u:local", LongStream.range(0, 700).toArray());
         addUsers("u:other", LongStream.range(RANGE_SIZE, RANGE_SIZE + 700).toArray());
 
-        for (String audience : List.of("all", "t0", "t5")) {
+        // These audiences are too small for any threshold, and have no user in most tags.
+        addUsers("few", 3, RANGE_SIZE + 5, RANGE_SIZE + 6);
+        addUsers("outsider", RANGE_SIZE - 1);
+
+        for (String audience : List.of("all", "t0", "t5", "few", "outsider")) {
             for (String prefix : List.of("t", "t1", "u:", "v")) {
                 for (int top : new int[] {1, 2, 5, 20, 100}) {
                     List<TagCount> expected = model.keySet().stream()
@@ -421,6 +425,11 @@ class QueryResultsTest {
                 }
             }
         }
+        assertThat(simulation
+                        .awaitResult(queries.computeBreakdown(
+                                "few AND outsider", TagSelection.ofPrefix("t").withTop(2), EVERYWHERE))
+                        .tags())
+                .containsExactly(new TagCount("t0", 0), new TagCount("t1", 0));
     }
 
     @Test

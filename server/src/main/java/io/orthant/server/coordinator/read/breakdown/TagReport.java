@@ -210,7 +210,7 @@ public record TagReport(
                         true,
                         response::complete);
         return response.thenCompose(received -> {
-            if (!(received instanceof Response.TagTotals totals) || totals.maxError() == 0) {
+            if (!(received instanceof Response.TagTotals totals) || !TopTagPruning.needsSecondPass(pass, totals)) {
                 return CompletableFuture.completedFuture(received);
             }
             return CompletableFuture.supplyAsync(

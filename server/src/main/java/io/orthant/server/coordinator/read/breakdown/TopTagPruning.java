@@ -27,6 +27,11 @@ final class TopTagPruning {
         return top <= MAX_TOP ? DIVISOR_PER_TAG * top : 0;
     }
 
+    /** Even exact totals lack the tags without a user of the audience, which follow the others if those are too few. */
+    static boolean needsSecondPass(TagQuery pass, TagTotals totals) {
+        return totals.maxError() > 0 || totals.counts().length < pass.pruningDivisor() / DIVISOR_PER_TAG;
+    }
+
     /** Returns an exact query that covers the {@code top} largest tags, given the inexact totals of {@code firstPass}. */
     static TagQuery createSecondPass(TagQuery firstPass, TagTotals totals) {
         int top = firstPass.pruningDivisor() / DIVISOR_PER_TAG;
@@ -45,6 +50,8 @@ final class TopTagPruning {
                 return new TagQuery(firstPass.expression(), List.of(), null, candidates.size(), candidates, 0);
             }
         }
-        return new TagQuery(firstPass.expression(), firstPass.prefixes(), null, firstPass.limit(), null, 0);
+        // All tags of an empty audience tie, so the first names suffice.
+        int limit = totals.audienceCount() == 0 ? top : firstPass.limit();
+        return new TagQuery(firstPass.expression(), firstPass.prefixes(), null, limit, null, 0);
     }
 }

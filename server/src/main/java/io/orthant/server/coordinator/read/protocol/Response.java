@@ -38,7 +38,7 @@ public sealed interface Response {
      * Counts of tags in code point order.
      *
      * @param names each name as its length minus one in a byte, and its UTF-8
-     * @param maxError what the count of any tag, listed or not, may lack; 0 if no range has omitted a tag
+     * @param maxError what the count of any tag, listed or not, may lack, since ranges have omitted it
      */
     record TagTotals(long audienceCount, byte[] names, long[] counts, long maxError) implements Response {}
 

@@ -78,7 +78,7 @@ final class TagCountTask extends EvaluationTask {
 
     private void countChunk(Audience audience, int chunkIndex) {
         int[] tagIds = sums.provideChunk(version.getTagDictionary(), chunkIndex);
-        long minCount = query.pruningDivisor() == 0 ? 0 : audienceSize / query.pruningDivisor();
+        long minCount = query.pruningDivisor() == 0 ? 0 : Math.max(1, audienceSize / query.pruningDivisor());
         addStep(Evaluator.startTagCounts(audience, tagIds, query.limit() - tagCount, minCount), chunkCounts -> {
             for (int offset = 0; offset < chunkCounts.length; offset++) {
                 if (chunkCounts[offset] >= minCount) {
@@ -86,7 +86,7 @@ final class TagCountTask extends EvaluationTask {
                     counts.add(chunkCounts[offset]);
                     tagCount++;
                 } else if (chunkCounts[offset] != Evaluator.NO_COUNT) {
-                    builder.recordOmission(chunkCounts[offset] + 1);
+                    builder.recordOmission(chunkCounts[offset]);
                 }
             }
             if (tagIds.length == TagSums.CHUNK_SIZE && tagCount < query.limit()) {

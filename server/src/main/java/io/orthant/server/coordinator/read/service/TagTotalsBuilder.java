@@ -27,7 +27,7 @@ public final class TagTotalsBuilder {
         }
     }
 
-    /** Records that a tag with a count below {@code bound} is missing. */
+    /** Records that a tag with a count of at most {@code bound} is missing. */
     void recordOmission(long bound) {
         maxError = Math.max(maxError, bound);
     }
