@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -22,18 +23,53 @@ import org.junit.jupiter.params.provider.CsvSource;
 class EvaluatorAffinityTest {
     private static final int RANGE_COUNT = 30;
     private static final long RANGE_SIZE = 1 << 20;
-    private static final CostModel EQUAL_MACHINES = new CostModel(20_000, 2, 2_000, 300_000, 60_000, 1, 100_000, 1);
 
     @ParameterizedTest
-    @CsvSource({"300, 1", "1900, 30"})
-    void busyClusterKeepsEachRangeOnOneReplicaAndSharesItsPasses(int countsPerSecond, int minPassSize) {
+    @CsvSource({"150, 300000, 1", "1900, 60000, 30"})
+    void busyClusterKeepsEachRangeOnOneReplicaAndSharesItsPasses(int countsPerSecond, long planNanos, int minPassSize) {
+        ReadCluster cluster = createCluster(300_000, planNanos);
+        Map<Long, Map<String, Integer>> jobCountsByRange = measureJobCounts(cluster, countsPerSecond);
+
+        double mainShare = jobCountsByRange.values().stream()
+                .mapToDouble(jobCounts -> (double) Collections.max(jobCounts.values())
+                        / jobCounts.values().stream()
+                                .mapToInt(Integer::intValue)
+                                .sum())
+                .average()
+                .orElseThrow();
+        assertThat(mainShare).isGreaterThan(0.9);
+        assertThat(jobCountsByRange.values().stream()
+                        .map(EvaluatorAffinityTest::findMainNodeId)
+                        .collect(Collectors.groupingBy(nodeId -> nodeId, Collectors.counting()))
+                        .values())
+                .hasSize(3)
+                .allSatisfy(rangeCount -> assertThat(rangeCount).isBetween(10L, 11L));
+        assertThat(cluster.sumCounter("orthant.read.pass.counts") / cluster.sumCounter("orthant.read.passes"))
+                .isGreaterThan(minPassSize);
+    }
+
+    @Test
+    void cheapRoundsStayOnTheLeader() {
+        ReadCluster cluster = createCluster(40_000, 20_000);
+
+        assertThat(measureJobCounts(cluster, 400).values().stream()
+                        .map(EvaluatorAffinityTest::findMainNodeId)
+                        .distinct())
+                .hasSize(1);
+    }
+
+    private static ReadCluster createCluster(long passNanos, long planNanos) {
         ReadCluster cluster = new ReadCluster(1, 3, FanOut.DEFAULT, true, 0);
         Simulation simulation = cluster.simulation;
         cluster.loadOneUserPerRange("a", RANGE_COUNT, RANGE_SIZE, 100L << 20);
         simulation.runFor(Duration.ofSeconds(30));
-        simulation.setCostModel(EQUAL_MACHINES);
-        sendCounts(cluster, countsPerSecond);
+        simulation.setCostModel(new CostModel(20_000, 2, 2_000, passNanos, planNanos, 1, 100_000, 1));
+        return cluster;
+    }
 
+    /** Returns the evaluated counts by range and node, once the load is steady. */
+    private static Map<Long, Map<String, Integer>> measureJobCounts(ReadCluster cluster, int countsPerSecond) {
+        sendCounts(cluster, countsPerSecond);
         Map<Long, Map<String, Integer>> jobCountsByRange = new HashMap<>();
         cluster.nodes.forEach(node -> node.process().getTransport().setMessageFilter(message -> {
             if (message instanceof Message.Call(long _, long _, Request.Frame frame)) {
@@ -47,24 +83,12 @@ class EvaluatorAffinityTest {
         }));
 
         sendCounts(cluster, countsPerSecond);
+        return jobCountsByRange;
+    }
 
-        double mainShare = jobCountsByRange.values().stream()
-                .mapToDouble(jobCounts -> (double) Collections.max(jobCounts.values())
-                        / jobCounts.values().stream()
-                                .mapToInt(Integer::intValue)
-                                .sum())
-                .average()
-                .orElseThrow();
-        assertThat(mainShare).isGreaterThan(0.9);
-        assertThat(jobCountsByRange.values().stream()
-                        .map(jobCounts -> Collections.max(jobCounts.entrySet(), Map.Entry.comparingByValue())
-                                .getKey())
-                        .collect(Collectors.groupingBy(nodeId -> nodeId, Collectors.counting()))
-                        .values())
-                .hasSize(3)
-                .allSatisfy(rangeCount -> assertThat(rangeCount).isBetween(10L, 11L));
-        assertThat(cluster.sumCounter("orthant.read.pass.counts") / cluster.sumCounter("orthant.read.passes"))
-                .isGreaterThan(minPassSize);
+    private static String findMainNodeId(Map<String, Integer> jobCounts) {
+        return Collections.max(jobCounts.entrySet(), Map.Entry.comparingByValue())
+                .getKey();
     }
 
     private static void sendCounts(ReadCluster cluster, int countsPerSecond) {

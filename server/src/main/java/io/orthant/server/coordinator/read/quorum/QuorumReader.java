@@ -6,6 +6,7 @@ import io.orthant.server.placement.cluster.ClusterView;
 import io.orthant.server.placement.cluster.Route;
 import io.orthant.server.rpc.FailureDetector;
 import io.orthant.server.rpc.Ticker;
+import io.orthant.server.runtime.DecayingSum;
 import io.orthant.server.runtime.Environment;
 import io.orthant.server.runtime.EventLoop;
 import java.util.HashMap;
@@ -25,6 +26,9 @@ public final class QuorumReader {
 
     /** Below this utilization of the mean node the leaders evaluate, which takes fewer frames and no wait for rule F. */
     private static final double MIN_HOME_LOAD = 0.08;
+
+    /** Nor do homes pay for less CPU time than this per frame: each further evaluating node spends 0.5 ms on the frame itself. */
+    private static final double MIN_HOME_FRAME_SECONDS = 0.0025;
 
     /** Elsewhere than at its home a range shares no pass and finds no stored set, so it leaves only to save this share of the time. */
     private static final double MIN_GAIN_SHARE_FROM_HOME = 0.4;
@@ -50,6 +54,8 @@ public final class QuorumReader {
     int openJobCount;
 
     private final HomeReplicas homes;
+    private final DecayingSum sharedRoundsPerSecond;
+    private final int workerCount;
     private final String ownNodeId;
     private final BooleanSupplier isDirect;
 
@@ -61,6 +67,8 @@ public final class QuorumReader {
         hedgePolicy = new HedgePolicy(rpc, new ReplicaHedgeRule(rpc.getDetector()), environment.metrics());
         loop = environment.loop();
         homes = new HomeReplicas(loop, view);
+        sharedRoundsPerSecond = new DecayingSum(TimeUnit.SECONDS.toNanos(1), loop.getNanoTime());
+        workerCount = environment.workers().getParallelism();
         ownNodeId = environment.nodeId();
         scores = new NodeScores(loop, this::getPenaltyNanos);
         followerCounter = environment.metrics().counter("orthant.read.follower.evaluations");
@@ -79,7 +87,7 @@ public final class QuorumReader {
 
     /** Replaces elements of {@code evaluatorNodeIds}, as {@link NodeScores#spreadRanges} does. Under load it starts from the homes. */
     void assignEvaluators(List<Route> routes, @Nullable String[] evaluatorNodeIds, int jobCount) {
-        boolean usesHomes = !seesBacklogs() && scores.getOwnLoad() > MIN_HOME_LOAD;
+        boolean usesHomes = !seesBacklogs() && isWorthSpreading();
         if (usesHomes) {
             homes.refreshIfExpired();
             for (int index = 0; index < evaluatorNodeIds.length; index++) {
@@ -93,6 +101,13 @@ public final class QuorumReader {
             }
         }
         scores.spreadRanges(routes, evaluatorNodeIds, jobCount, usesHomes ? MIN_GAIN_SHARE_FROM_HOME : 0);
+    }
+
+    private boolean isWorthSpreading() {
+        double load = scores.getOwnLoad();
+        double framesPerSecond = sharedRoundsPerSecond.getSum(loop.getNanoTime())
+                * view.getNodes().size();
+        return load > MIN_HOME_LOAD && load * workerCount > framesPerSecond * MIN_HOME_FRAME_SECONDS;
     }
 
     private long getPenaltyNanos(String nodeId) {
@@ -117,6 +132,9 @@ public final class QuorumReader {
 
     /** {@code stallListener} runs repeatedly while a majority of the voters of some range is silent. */
     public int startBatch(Batch batch, Runnable stallListener) {
+        if (batch.getMode() == Query.Mode.SHARED) {
+            sharedRoundsPerSecond.addValue(1, loop.getNanoTime());
+        }
         return new Round(this, batch, stallListener).start();
     }
 }
