@@ -1,6 +1,6 @@
 # Which replica evaluates
 
-The product uses [one score per node](#one-score-per-node). The sections before that one describe the balancer that it replaced.
+The product uses [one score per node](#one-score-per-node), under load starting from [homes](count-costs.md#who-evaluates-at-1000-countss). The sections before that one describe the balancer that it replaced.
 
 **Problem.** By design the leader evaluates, because rule L always holds there. On 27 VMs of 2 cores (54 million users,
 206 ranges, 70,000 updates/s) the cluster was saturated at 1,000 counts/s with less than half of its CPU in use. After a
