@@ -50,6 +50,24 @@ and the breakdown costs up to twice as much as without pruning. That takes an au
 With pruning it took 0.61, 0.36 and 0.34 s (commit ee3468a) and 0.45, 0.31 and 0.29 s (fd60aef, on another machine).
 What is left is mostly the walk over the names and directories.
 
+### A million tags
+
+A quarter of the analyst users in 23 ranges, on three nodes that shared 8 cores of a busy machine, soon after a start. Seconds in three runs, through HTTP unless marked:
+
+| | Before | Tags counted by ID, and each name read once per node |
+|---|---|---|
+| A listing of 100,000 | 0.93 to 1.10 | 0.68 to 0.79 |
+| `orthant tags` | 13.1 to 13.8 | 12.1 to 12.4 |
+| The workers' CPU time for all those | 43 | 28 |
+| Top 20 of all tags, for a tenth of the users | 1.8 to 2.0 | 1.05 to 1.07 |
+| Top 20 of `segment:` by index | 4.1, and two timeouts | 2.4 to 2.5 |
+
+About a third of the workers' time had gone to a key, a string and a copy of every name in every range. The second column also has the vector filter of lists. A listing still reads every member, since tags keep the rows of deleted users. The command waits for 40 pages in turn.
+
+The top 20 of all tags failed for a small audience. A range with fewer than 80 of its users had the threshold 0 and reported every tag, which exceeds the limit of a million. The threshold is now at least 1, and an audience of 1,657 users takes 2.1 s.
+
+The rest needed no work: the console's completion took 0.2 to 0.4 s while the code was cold, a breakdown by age 0.04, an overlap of ten 0.1 to 0.2, and an export of 1.4 million IDs 0.3, or 0.5 in Python and 1.5 with the command.
+
 ## Export
 
 Text pins one range at a time and fetches it in blocks of 136 KiB, one block ahead of the encoder. A dense range of 2^20

@@ -45,3 +45,8 @@ I found it by reading, and no test can stop the dictionary there. A plan now loo
 
 In a cluster, the ranges of a frame start on all workers at once, and each looked up the same names, for the plan and again for the check for unknown tags. That was a tenth of the workers' time at a quarter of the users.
 A job now resolves its names once, with overlapping cache misses.
+
+## Tests
+
+Seventeen planted bugs in columns, saturating counts, logs and resolved plans each fail `ReuseTest`. Two survived at first: no count had a position that the log had overwritten, and none read a version older than the log.
+`StoredSetsScenarioTest` finds three of them in the simulator, through a failover, a split and moves; the others were not tried there.

@@ -40,6 +40,14 @@ An attribute has one value per user, so six bitsets can hold any of 63 tags, and
 
 No count repeats here. In passes of 10 narrow counts, columns gained nothing: their digits then come from memory. I had expected twice the gain, since I took ages and devices for lists. From 1/64 of the users on a tag is a bitset.
 
+**Columns made single counts slower,** which I saw only in the profile of a lightly loaded cluster. They now serve passes of at least six counts.
+
+| Counts per pass | 1 | 3 | 8 | 40 |
+|---|---|---|---|---|
+| Always a column | 15.0 | 13.6 | 11.5 | 11.6 |
+| Only if it still saves after its share of the memory reads | 13.1 | 13.0 | 11.6 | |
+| Never | 12.3 | 12.4 | 11.7 | 12.9 |
+
 A cold node's first 1,800 counts cost 1.4 times as much as later ones, with compiled code. Building more than four sets per pass, columns first, took 4 to 9% off the first 3,000.
 
 ## No gain
@@ -49,6 +57,7 @@ A cold node's first 1,800 counts cost 1.4 times as much as later ones, with comp
 | A budget of 100% | 12.2 against 10.8: each set is built on new pages, and few are used enough |
 | A column only where it saves 500 or 1,100 ns per tile | 1.01 and 1.04 |
 | Admission after eight builds' worth instead of three, also with a budget of 30% | 0.99 to 1.03 |
+| The turns of a pass in the order of their cost, so that the digits stay in the L2 cache; spans of one tile | 0.98 to 1.03. From that cache, six digits take 645 ns per tile for one code, 780 for three and 700 for an interval |
 | A set must save two bitsets instead of one | 1.00, with a fifth fewer builds. Kept |
 
 What remains is mostly lists: wide unions and windows of events load and scatter 10,000 values per tile or more, at about 0.8 ns each, and no two counts read the same ones.
@@ -71,3 +80,19 @@ My estimate was 0.85. A set is used 0.4 times on average, each remove since need
 
 [The prototype](planner.md#ordering-rows-by-an-attribute) gained 1.25 to 1.45 times, more than anything above, partly by skipping the age bands that columns now make cheap. It is still not built. Beside the costs listed there,
 rows in another order than their IDs make an [export](../docs/performance.md#other-data) about 100 times slower per ID and an update 1.5 times, and a newly loaded cluster would have to renumber every range before it gains.
+
+## In the cluster
+
+A quarter of the users in 24 ranges, at 560 new counts/s on 8 cores, in async-profiler's samples:
+
+| Workers' time per count | ms | Scaled to the full size in 37 ranges |
+|---|---|---|
+| Scans | 2.4 | 9.7 |
+| Opening tags and preparing scans, per range | 1.1 | 1.7 |
+| Compiling, names, estimates, checks and digests, on three nodes | 0.65 | 0.65 |
+| Building and updating stored sets | under 0.1 | |
+
+The full size took 16 to 19 ms with 19 to 24 of the 32 vCPUs busy, not 12. Those are probably 16 cores with two threads each; I did not measure that apart.
+
+**A cold start and a new day still exceed the capacity.** 14,000 audiences that no node has seen need 14,000 scans within 10 s, or 220 core-seconds beside the new counts. No derivation helps a moved window either: the day that leaves it has
+a fifth of the users, so finding the difference is a scan.
