@@ -62,7 +62,7 @@ public final class ListFilter {
                 for (int index = 0; index < Byte.SIZE; index++) {
                     bits |= Bitsets.getBit(bitset, ValueLists.getValue(stepValues, index)) << index;
                 }
-                members |= (long) bits << step * Byte.SIZE;
+                members |= (long) bits << (step * Byte.SIZE);
             }
             for (members &= -1L >>> Math.max(0, from + Long.SIZE - count); members != 0; members &= members - 1) {
                 ValueLists.putValue(
