@@ -120,6 +120,8 @@ At twice the capacity, the last build served 108 to 121%, and refused in 1 to 11
 - **Refusing by the socket delay alone wastes capacity,** because a long batch refuses everything and the workers then idle. The priority needs `RLIMIT_NICE`, as the event loop's does; without it, the third row applies.
 - The first three seconds of a fivefold overload still have refusals after 1 to 2 s. The client opens a thousand connections then, and the path of a refusal is not compiled.
 
+With the final build and a quiet host, a ramp measured 1.7 million pairs/s. The three windows of 10 s at five times that served 96, 109 and 147%, and the p99 was 40 ms five seconds later.
+
 ## Streams and imports
 
 A Kafka consumer that catches up fills any capacity. When it bypassed the queue, its backlog was in the logs, where all updates waited behind it. Treating it as an ordinary update would instead make the queue overloaded, and refuse the others.
