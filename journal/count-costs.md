@@ -33,7 +33,7 @@ A thread beside a busy sibling would then run at about 0.6 of its speed, which t
 
 The first overload also had an update p99 of 1.6 to 2.4 s, and the generator took 3.3 to 3.6 cores instead of 2. It opens its 3,000 TLS connections then, which is the likely cause.
 
-In the first trial, the earlier choice of evaluators with passes of 10 ms answered 2,031 and 2,237, and homes with 30 ms 1,597 to 2,055, as first overloads or beside withheld time. Without the pacer it was 2,134, and with four batches in flight 2,132.
+In the first trial, the earlier choice of evaluators with passes of 10 ms answered 2,031 and 2,237, and homes with 30 ms 1,597 to 2,055, of which all but the lowest were first overloads. Without the pacer it was 2,134, and with four batches in flight 2,132.
 **So no change of scheduling measurably raised the saturated rate.** The rise between the trials came from the evaluator and the write path, or from the host.
 
 ## Who evaluates at 1,000 counts/s
@@ -43,7 +43,7 @@ One member leads all ranges of a group, so three nodes need 80% of their workers
 | Full size, second trial | p50, ms | p99, ms | Cores: all; workers; event loops |
 |---|---|---|---|
 | **Leaders, and followers where they finish sooner** | 11, 12 | 35, 37 | 17.3 to 17.9; 9.3 to 9.9; 3.6 to 3.9 |
-| Homes | 11 to 14 | 29, 30, 31, 37, 40, 48 | 21.1 to 22.9; about 11.6; 4.7 |
+| Homes | 11 to 16 | 29, 30, 31, 37, 39, 40, 48, 51 | 21.1 to 22.9; about 11.6; 4.7 |
 | Homes, which a range leaves only for 20 ms | 12 to 15 | 31, 40, 43, 52 | 20.9 to 22.3 |
 | Homes, and one root that runs all rounds | 13 to 16 | 29, 33, 40, 41, 43 | 17.6 to 19.7; 10.6 to 11.9; 2.8 to 3.2 |
 
@@ -88,3 +88,37 @@ Three nodes on 8 vCPUs, and the load generator on 8 others. One run, with consec
 
 The excess got 429. So 2.2 times the capacity keeps 95% of the goodput, and 5.6 times keeps 76%, since refusals take the workers' cores. An earlier overload of the same run, with 1.2 cores still compiling, kept 69%.
 On nine simulated nodes, 2 and 5 times the capacity keep 83 to 94%. An admitted count spends about 0.35 s in its node; the seconds that a client sees are its own retries after `Retry-After`.
+
+## Checked answers
+
+After the last change, three nodes answered 47,268 counts at 500 to 4,000 per second, on leaders and on homes. None was wrong, and neither was the size of any tag.
+
+## An earlier profile, with rooflines
+
+These figures predate the planner, pages and runs of 0.4.0. Three nodes and the load generator share 8 vCPUs of the same processor:
+
+```sh
+bin/orthant bench local --data-dir /tmp/bench --heap 2g --secure --nodes 3 --users 33554432 --import-threads 4 \
+    --connections 3000 --updates-per-second 125000 --duration 25,25 --counts-per-second 500,3500
+```
+
+Three runs saturated at 2,196, 2,168 and 2,328 counts/s. Release 0.1.0, alternating with them, reached 1,696, 1,445 and 1,382.
+The table gives the median cores in async-profiler's samples.
+
+| Work | At 500 counts/s | Roofline | Saturated | Roofline |
+|---|---|---|---|---|
+| Evaluating counts | 1.45 | 0.9 | 4.52 | 1.3 |
+| Compiling counts, scheduling, building replies | 0.24 | | 0.42 | |
+| Applying updates | 0.32 | 0.05 | 0.44 | 0.05 |
+| Event loops: Raft, fan-out, TLS between nodes | 0.62 | | 0.46 | |
+| HTTP with TLS | 0.23 | | 0.50 | |
+| Parsing updates, log, checkpoints | 0.18 | | 0.13 | |
+| JIT compiler | 0.23 | | 0.13 | |
+| Garbage collector | 0.10 | | 0.18 | |
+| Load generator | 0.4 | | 0.7 | |
+| Idle or not sampled | 4.2 | | 0.5 | |
+
+- **A count** must load its operands, here 29 MB, at the 17 GB/s of one core. In a shared pass of 64 counts, its part is 10 MB. This roofline
+  leaves out all computing, and eight busy cores get only 54 to 71 GB/s together.
+- **Saturated evaluation** is about 50% loops over bitsets, 16% setting the bits of sparse tags, and 10% loading those tags.
+- **An update** takes 0.85 µs per pair and replica. The roofline is 0.14 µs, from a prototype that edits tags without resolving names or logging edits.
