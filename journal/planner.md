@@ -1,5 +1,7 @@
 # One planner for every expression
 
+[pass-costs.md](pass-costs.md) continues from here: it filters lists against the candidates, and makes `AT_LEAST(50, t*)` faster again.
+
 ## Problem and roofline
 
 The [earlier evaluator](resident-evaluator.md) had a fast path for one intersection of small unions. Patterns, thresholds and unions of over 40 tags became steps that
