@@ -8,7 +8,7 @@ With [replica groups](replica-groups.md), `compact` saturated near 1,300 counts/
 
 All figures here are from one set of 12 virtual machines with 402 ranges and 500,000 updates/s. On these, the old coordinator answered 2,208 counts/s and
 9f7d320 about 1,780, so the collapse did not recur. The host took between 1 and 12 of the 96 cores, and that often moved latency more than any variant did.
-[docs/scale.md](../docs/scale.md#12-large-machines) has the checked runs. The answers of the others were not checked.
+[earlier-scale-measurements.md](earlier-scale-measurements.md#12-large-machines) has the checked runs. The answers of the others were not checked.
 
 ## Choosing evaluators
 

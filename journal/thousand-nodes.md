@@ -7,3 +7,63 @@ Release 0.3.0 [collapsed](reproducing-the-collapse.md) at the first of these. It
 The smallest cluster that holds 1,000 JVMs and the data is the `wide` profile: 25 nodes on each of 40 machines of 8 cores and 32 GiB, and 6 machines for the load.
 
 The question of the second run, written before it: with the fixes below, do the connections stay bounded at a sudden start, and what does the cluster then carry?
+
+[docs/scale.md](../docs/scale.md#1000-nodes) has the second run's table. The runs took 119 and 101 core-hours, on different machines. **The cluster no longer collapses, and misses its goals.**
+
+## The first run
+
+It had a temporary limit on the optimizing compiler, which [made it slower](warm-start.md#a-third-of-a-core). Its answers were not checked.
+
+| Step | Result |
+|---|---|
+| The load | 202 s |
+| At once 1,000 counts/s and 500,000 updates/s | Nearly every request failed for 50 s, and over 60% after 90 s. The median node had **1,598 connections**, and the nodes opened 25,000 per second |
+| After a minute without load: 200 counts/s | p50 205 ms; 90 connections |
+| 1,000 counts/s | 398 answered per second. The replicas evaluated 1.6 times as much as those needed |
+| A zone cut off for 65 s, at 100 counts/s and 100,000 updates/s | No count failed; p99 957 ms at the cut. The repair sent 600 MB/s, and raised the count p99 to 2.7 s. 32 updates failed |
+| A restart of all nodes, then that load | Counts failed for 20 s. A hub was declared dead while it ran |
+
+## Causes and fixes
+
+| Cause | How I knew | Fix |
+|---|---|---|
+| A root's stall notice made the entry node probe the voters of the root's slice, which is every node. After three late roots it became a root itself, and then each cell's aggregator. The search for substitutes covered all 96 roots | The median node suspected 4 nodes per second, although it ran no round. In `BoundedFanOutTest`, late messages gave the median of 72 nodes 71 peers | At most five substitutes. No entry node replaces a root, and a caller bypasses at most two cells, with the budget that writes already had |
+| A probe that took over 200 ms repeated the request at another root, although every count took 700 ms | Entry nodes hedged 115 of 385 counts/s | A delegate stays unless its probes take two thirds of the typical latency, or it is silent for twice its last round trip |
+| Such a duplicate counted as a repeated expression after 250 ms, so replicas exchanged its results | 363,000 received results per second, in a workload without repetition | The limit is 1 s |
+| After the restart, a cold hub began 1,000 TLS handshakes while 1,000 nodes connected to it | Its sockets swung between 345 and 2,571 for three minutes, and the controller listed it as down four times. The handshakes are my inference; it had no profile | A node opens, and accepts, at most 8 connections per turn of its event loop |
+
+The simulator's sudden start had missed the first cause. I guess that its nodes are never silent for the 250 ms of a stall notice, as real ones are in their first handshakes.
+
+The price of the first fix is availability. An entry node that reaches none of its roots fails the count, even if it could reach the replicas. Up to 50 nodes nothing changes.
+
+| Option | Why not |
+|---|---|
+| Entry nodes may still become roots, but not aggregators | That is 32 connections each, but 1,000 roots share no batch, so the aggregators would get hundreds of times the requests |
+| A token bucket for hedges | It exists, but each of 1,000 entry nodes starts with 16 tokens and sees one count per second |
+| A limit on unfinished handshakes | Peers that are cut off would hold its slots for 30 s |
+
+## What the fixes gained
+
+They were measured only together, and with the change of the compiler's options.
+
+| The sudden start | First run | Second run |
+|---|---|---|
+| The median node's most connections | 1,598 | 262 |
+| Connections opened per second, in the worst 20 s | 25,000 | 3,600 |
+| Answered counts/s in seconds 30 to 50 | 1 | 490 |
+| No update fails after | Not within 90 s | 70 s |
+| Received results per second at a steady 1,000 counts/s | 363,000 | About 8,000 |
+
+The restart was not better: a fifth of the counts still failed after 30 s, while C2 took 70 cores. I could not tell whether a hub was declared down, since my copy of the controller's log was cut off.
+So the pacing of connections is unconfirmed.
+
+## What remains
+
+- **Counts need admission at the roots.** With 3,000 in flight from new clients, the replicas evaluated about 3 million counts and ranges per second, five times what the answers needed, and the mean count spent 1.7 s in
+  a worker's queue. Updates fell to a fifth. Even with 300 in flight, a quarter of the evaluations are duplicates.
+- **The fixed costs are high.** A count of one range of 262,144 users takes 40 to 50 µs, a fifth of it for compiling the expression on each node. At 200 counts/s, event loops take 58 cores, with a flat profile.
+- **The compiler.** A node needs over 50 CPU seconds of it, which is 160 s of all 320 cores. No setting makes 25 nodes on 8 cores both ready and compiled within 60 s.
+- **A zone's loss** at 300 counts/s and 500,000 updates/s failed requests for 30 s. It was not analysed.
+- Exports, breakdowns and changes of tokens still contact most nodes.
+
+A check of the answers ran on one load machine at the lowest priority during the second run's last six rows.
