@@ -83,6 +83,14 @@ rows in another order than their IDs make an [export](../docs/performance.md#oth
 
 ## In the cluster
 
+`analyst-local` at its full size on an idle machine of 32 vCPUs, with no wrong answer. The commits also differ in the choice of replicas and in the kernels, whose parts were not measured apart.
+
+| Commit | New counts | 3,000/s with 80% repeats |
+|---|---|---|
+| 9e9f4447, three runs | 17 to 20.5 ms of the workers each | 1,870 to 2,124 answered, on 21.5 cores of workers |
+| d1f0df94, one run: columns, logs, one replica per range | 18.8 ms at 1,000/s; p99 242 on 23.5 cores | Half fail for 20 s. After 40 s, p99 191 on 20.0 cores |
+| d8e9c04a, one run: the vector filter of lists | 16 ms; p99 119 on 19.1 cores | Right after the load, 58% fail for 20 s. After 40 s, p99 225 on 23.2 cores |
+
 A quarter of the users in 24 ranges, at 560 new counts/s on 8 cores, in async-profiler's samples:
 
 | Workers' time per count | ms | Scaled to the full size in 37 ranges |
