@@ -102,3 +102,10 @@ the methods that scan a span 2.6 s. Seven more such rules saved nothing.
 - That the layout of the evaluator's objects was a fifth of the time. A profile of code that the JIT had not finished said so.
 - That the filter would halve the cost of lists. Between 2% and 25% of candidates, the values that pass cost most of what it saves, and loading the lists stays.
 - That ugly machine code meant slow code. The loops wait for memory.
+
+## Against the peers
+
+[performance.md](../docs/performance.md#evaluation-on-one-thread) has the tables. **Most of their rise over [the earlier ones](planner.md#against-the-peers) is not from these changes:** in the reference run CRoaring took 1.5 times
+its earlier time and Orthant about the same, on other queries and a busier machine. The analyst run has half the users, in ranges of four times the size. The table of changes above has the paired gains.
+
+Two options remain. A union of over 512 tags is folded before any filter has run, so it sets all its values. And the misses of three sparse tags could overlap only in a task that spans ranges.
