@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
 /** Writes and opens zip files of the data directory and of a backup of a one-node cluster. */
 final class Archives {
     private static final String BACKUP_NAME = "archived";
+    private static final String ERASURES_DIRECTORY = "backups/_erasures";
 
     private Archives() {}
 
@@ -32,6 +33,9 @@ final class Archives {
     static void restoreBackup(Path archive, Path clusterDirectory, IdType idType, Consumer<OrthantClient> check)
             throws IOException {
         extractArchive(archive, clusterDirectory.resolve("backups").resolve(BACKUP_NAME));
+        if (Files.exists(getErasuresArchive(archive))) {
+            extractArchive(getErasuresArchive(archive), clusterDirectory.resolve(ERASURES_DIRECTORY));
+        }
         runCluster(clusterDirectory, idType, client -> {
             runBackupOperation(client, "restore");
             check.accept(client);
@@ -44,6 +48,12 @@ final class Archives {
         runCluster(clusterDirectory, idType, writer.andThen(client -> runBackupOperation(client, "backup")));
         createArchive(clusterDirectory.resolve("n1"), dataArchive);
         createArchive(clusterDirectory.resolve("backups").resolve(BACKUP_NAME), backupArchive);
+        createArchive(clusterDirectory.resolve(ERASURES_DIRECTORY), getErasuresArchive(backupArchive));
+    }
+
+    /** Since format 4, a restore also needs the cluster's log of erasures. */
+    private static Path getErasuresArchive(Path backupArchive) {
+        return backupArchive.resolveSibling("erasures-of-" + backupArchive.getFileName());
     }
 
     private static void runCluster(Path clusterDirectory, @Nullable IdType idType, Consumer<OrthantClient> action)
@@ -83,7 +93,9 @@ final class Archives {
     private static void copyFiles(Path source, Path target) throws IOException {
         for (Path file : listFiles(source)) {
             String name = file.getFileName().toString();
-            if (!name.equals("audit.log")) {
+            if (Files.isDirectory(file)) {
+                copyFiles(file, Files.createDirectories(target.resolve(name)));
+            } else if (!name.equals("audit.log")) {
                 Files.copy(file, target.resolve(name));
             }
         }
