@@ -41,6 +41,8 @@ Three nodes with 633 million analyst pairs, 1.3 GB of files each, and the load g
 
 The load itself took 15 s of CPU in another start, or 24 ns per pair, so most of those 22 s was waiting for cores.
 
+At full size, in one start of all nodes on an idle machine, the replicas were open after 1.6 s and loaded after 23 s. Without this change the target would have been missed narrowly.
+
 ## Tests
 
 `DeferredLoadTest` commits writes with one loading and one loaded replica. Half of the simulator's runs give each load up to 1.5 s.

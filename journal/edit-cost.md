@@ -61,6 +61,7 @@ which is a fifth of what their serial phase can take. Why it did not fire at 1.2
 
 On twelve machines with 402 ranges the collector took 15 of 57 cores at 5.3 million pairs/s. An allocation profile of three nodes with 64 ranges showed about 1,100 bytes per submitted pair, much of it for each batch of a few pairs.
 An object per update, arrays of a fixed size per batch, a copy of each run's edits and the growth of the request's batch were about 200 of those, and have been removed or reduced. The gain was not measured.
+`-XX:ZTenuringThreshold=1` gave the collector 0.23 and 0.29 cores at 2.5 million pairs/s on one node. That is the 0.1 µs per pair of the default in other runs, so it was not adopted.
 
 ## Growth
 
