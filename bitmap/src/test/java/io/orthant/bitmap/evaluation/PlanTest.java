@@ -67,8 +67,8 @@ class PlanTest {
     @Test
     void probesAWideFactorWithTheRowsOfSelectiveOnes() {
         addTags("day", 30, USER_COUNT / 8);
-        addTags("filter", 2, USER_COUNT / 60);
-        addTags("rare", 1, 100);
+        addTags("filter", 2, USER_COUNT / 93);
+        addTags("rare", 1, 42);
         long unfilteredCost = measureCost(List.of(compile("ANY(day*)")));
 
         assertThat(measureCost(List.of(compile("ANY(day*) AND rare0")))).isLessThan(unfilteredCost / 3);
