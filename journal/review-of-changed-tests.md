@@ -138,3 +138,60 @@ These are as strict, or stricter:
 | `QueryCostTest` observes the classes of frames | It tests behavior instead of a removed function. Its expensive cases are larger: 20 samples instead of 3, and 2,000 operands instead of 1,000 |
 | `FormatVersionTest` compares the decoders of format 3; `NodeCellsTest` omits the new role | The frozen schemas and the earlier roles are checked as before |
 | 28 planted bugs have new paths or context | Each breaks the same rule. I found no record that the simulator still detects them after the changes to applying and to its workload |
+
+### Repairs
+
+A fourth model, which wrote none of the product, repaired those six tests.
+
+| Test | Now |
+|---|---|
+| `SimulatedProcess` | `APPLY` tasks wait for a worker's core behind the passes, and are charged. The scenarios of overload and load pass with their limits unchanged. An applied pair still costs nothing |
+| `TagRangeSlicingTest` | It requires 25 slices, so two large operands end a slice, and at most 20,000 names per slice for small operands. **It stays weaker than at first,** since the product still cannot pause within one operand |
+| `TagLimitTest` | Each fork needs its own cause: a checkpoint or a digest that the test has observed, at most one of each. The run has one checkpoint and one fork |
+| `RetainedTagsTest` | The relaxed bound proved nothing: the size was 4,908 bytes before the checkpoint too, since the cold tag had no unsaved edits left to share. It now gets 20,000, and both original bounds hold |
+| `ApplyQueueTest` | A failed edit reaches the handler of fatal errors, and no job of its worker completes |
+| `LargeRequestScenarioTest` | Again with a single low disk in the range, the leader's or a follower's. The spare nodes are low too, so the replica stays |
+
+| Other change | Verdict |
+|---|---|
+| `EvaluatorAffinityTest` sends 1,900 counts/s instead of 1,500 (344c33cc) | **The load was raised with the product's change,** which paces from 60% of the cores instead of 50%, and for half as long. The bound of 30 counts per pass stayed, so it no longer holds passes at 1,500/s to that. It is no fault test, and the trade was intended. Since 020cd1e4 it is stricter: a share of 0.9, even homes, and a second rate. It now measures only after 2 s of load |
+| `UpdateRunTest` waits 60 ms instead of 10 (f1c369d6) | Stricter: the write must still be waiting after that time, and would fail with the earlier timeout of 20 ms |
+
+### Successors of the deleted classes
+
+This time I read the old and new bodies, except for the renamed Kafka tests.
+
+| Old | Successor | Verdict |
+|---|---|---|
+| `TagEditorTest` | `PageWriterTest` | The same model, forks and leak check, and also many tags, parallel writers, moves and the edit log. It has 150 tries of 240 steps instead of 200 of 480, spread over more tags |
+| `ReplicaHostTest`, 5 of 27 tests | Two are renamed, and `DamagedDiskRecoveryScenarioTest` has three cases with `orthant recover` | As strict. The time window of the removed option has no successor, rightly |
+| `RaftNodeTest`, 7 of 22 | `raft.IdentityTest` | The same faults and assertions, or more. The stored end of a recovery no longer exists; a pending voter forms no majority instead |
+| `UncommittedEntriesTest` | None | Its methods are deleted from the product |
+| `SharedMemoryFileTest` | `AnchorFilesTest` | Stricter: also every flipped byte and truncation, and a file in use |
+| `KafkaIngestTest` | Ten classes | 43 tests keep their names, and I compared their assertions. Three messages are matched less exactly, and the case of an unfinished request on a compacted topic went with the repetition of requests. The other 31 tested cursors and claims; their successors require a replay where they required a stop |
+| `CursorServiceTest` | `StreamPositionsTest`, and now `StreamLimitTest` | The limit of 50,000 streams had no test, and has one. Creations in flight no longer count against it, so concurrent ones can exceed it slightly |
+| `CursorRecoveryScenarioTest` | `StreamScenarioTest`, `StreamOffsetsTest` | Its epoch and generation no longer exist. The successors check the users after a replay, which is what those were for |
+| `SeedRun` | The same, with `IdentityRun` and `CheckedLoad` | Every final check remains. It has up to three rounds instead of two, and more clusters of one or two nodes |
+| `DataLossRun` | `RecoveryRun` | It also checks the answers before the command, and the plan's claim of completeness. **Its lower bound is looser:** the old run waited until each survivor had stored what it had applied, and the new one skips a replica that has not |
+| `RollbackRun` | `RecoveryRun`, `AbandonedHistoryScenarioTest` | Writes after a recovery are checked by the whole model instead of one tag. **A rollback that undoes a recovery is only staged now,** and no longer occurs in random runs |
+
+## Changes during the work on reuse, reports and erasures
+
+The fourth model read the changes to existing tests, the simulator and the fault tests from 9e9f4447 to REVIEWED, apart from the golden schema files and the bodies of new tests.
+No fault test has another limit, timing, workload or seed in order to pass.
+
+| Change | Verdict |
+|---|---|
+| `RecoveryRun` takes no lower bound from a replica that is loading | **Slightly weaker.** Such a replica has no readable tags, but its log counts in a recovery. The check of complete ranges is unchanged |
+| Two tests of `ImportAdmissionTest` lose `@ExpectedToFail` | **They now allow a stall of 3 s** before the other import runs, and assert a refusal before that. The old ones demanded it at once, of an upload that was merely unclosed. That is the design's limit, not the old expectation |
+| `HeapFootprintTest.chargesTheNamesOfDroppedTags` is renamed and loses the mark | Same data and bound, on the budget that counts the names. It also checks their release |
+| Eight more tests lose the mark, in `ApplyBacklogTest`, `TagRangeTest` and those of isolation, readers and Kafka | Same bodies, or stricter |
+| `ReuseTest` repeats each audience 30 times and makes 400 edits instead of 300 | It follows the logs per family, which pay only for several audiences. It requires 83% of updated counts instead of 67%, but no longer shows that a single audience is updated |
+| `ResultMemoryTest` begins its 3 ms at the first bulk frame | Sound: a probe round now precedes it, for at most 50 ms. Same bounds |
+| `RestoreFenceTest` and the restores of the promise check pass `skip_erasures` | Sound, since they delete users after the backup. `ErasureRestoreTest` and the audience check cover the default |
+| `StreamsApiTest` no longer expects a refusal of unaligned bounds | Intended; another invalid bound took its row |
+| `TaskMemoryTest` and two others give a pool instead of a heap | The same limits: an eighth of the former heaps |
+| Five import commands gain `--append`; `DegradedNodeTest`, `WarmStartTest` and `ApiContractTest` expect another outcome, line and path | They follow intended changes, and are equally exact |
+| `ReplicaHostFixture.awaitCount` also waits for the load | Sound; the timeout is the same |
+| The simulator draws slow loads and reports; `TokenWorkload` reads reports; `StoredSetsScenarioTest` has bands | Stricter. Reports take 3 of 16 reads, so each other kind is rarer by that share |
+| The fault benchmark's rolling restart lasts 24 s per node instead of 220 s for nine; a zone that cannot be repaired stays lost for 35 s | The first is 4 s shorter at the default size. The second applies only to clusters on which the scenario could not end |
