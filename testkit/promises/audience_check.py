@@ -49,6 +49,7 @@ REUSE_METRICS = {
 REQUIRED_CHECKS = [
     *REUSE_METRICS,
     *("repeated count", "new count", "count of a definition", "aggregate", "histogram", "crosstab", "index", "lookup"),
+    "band",
     *("assign", "put", "increment", "delete", "replace", "save", "drop by tag", "final state", "restore with erasures"),
 ]
 

@@ -11,6 +11,7 @@ from audiences import (
     SPEND_TAGS,
     Audience,
     draw_audiences,
+    draw_band,
     draw_cents,
     draw_filter,
     draw_measure,
@@ -22,6 +23,7 @@ from values import compute_total, find_extreme, format_cents, get_digits
 from writers import Session
 
 REPEATED_TEXT_COUNT = 16
+BAND_COUNT = 16
 TIMEOUT_MS = 3000
 
 
@@ -52,6 +54,8 @@ class AudienceReader:
         audience, draw = random.choice(self.audiences), random.random()
         if draw < 0.7:
             self.read_count("repeated count", audience)
+        elif draw < 0.76:
+            self.read_bands()
         elif draw < 0.94:
             self.read_count("new count", random.choice(draw_audiences(self.population)))
         else:
@@ -60,6 +64,14 @@ class AudienceReader:
     def read_count(self, operation: str, audience: Audience) -> None:
         if response := self.send_query("/v1/count", audience.build_query()):
             self.record_count(operation, response, response.parse_json()["count"], audience.expression)
+
+    def read_bands(self) -> None:
+        """Only a pass of several counts scans a stored column."""
+        bands = [draw_band(self.prefix) for _ in range(BAND_COUNT)]
+        body = {"expressions": [band.text for band in bands], "allow_unknown_tags": True}
+        if response := self.send_query("/v1/counts", body):
+            for band, count in zip(bands, response.parse_json()["counts"], strict=True):
+                self.record_count("band", response, count, band)
 
     def read_histogram(self, audience: Audience) -> None:
         measure, bounds = draw_measure(self.prefix), sorted({draw_cents(), draw_cents()})
