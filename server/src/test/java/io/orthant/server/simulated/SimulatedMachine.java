@@ -23,6 +23,7 @@ public final class SimulatedMachine implements AnchorStore {
     private long wallClockOffsetMillis = 1_800_000_000_000L;
     private long maxWorkerDelayNanos = 500_000;
     private long loadNanos;
+    private long probeNanos;
 
     SimulatedMachine(Simulation simulation, String nodeId, String name) {
         this.simulation = simulation;
@@ -149,6 +150,15 @@ public final class SimulatedMachine implements AnchorStore {
     @Override
     public String toString() {
         return name;
+    }
+
+    /** Sets the time that a start takes to probe for a process with the same node ID. */
+    public void setProbeNanos(long probeNanos) {
+        this.probeNanos = probeNanos;
+    }
+
+    long getProbeNanos() {
+        return probeNanos;
     }
 
     long getLoadNanos() {

@@ -25,6 +25,7 @@ public final class SimulatedTransport implements Transport {
     private @Nullable Record greeting;
     private @Nullable Succession succession;
     private long clusterId;
+    private boolean isSuspended;
 
     SimulatedTransport(SimulatedNetwork network, SimulatedMachine machine, SimulatedProcess process) {
         this.network = network;
@@ -44,6 +45,7 @@ public final class SimulatedTransport implements Transport {
         Long reconnectTime = reconnectTimeByNodeId.get(nodeId);
         if (receiver == null
                 || !process.isAlive()
+                || isSuspended
                 || (network.requiresJoin() && !addressedNodeIds.contains(nodeId))
                 || (reconnectTime != null && process.getEnvironment().loop().getNanoTime() < reconnectTime)) {
             return false;
@@ -84,12 +86,18 @@ public final class SimulatedTransport implements Transport {
     /** A simulated node has one address and one process, so no probe finds a second one. */
     @Override
     public void probeNode(String nodeId, String address, Consumer<@Nullable String> callback) {
-        callback.accept(null);
+        if (machine.getProbeNanos() == 0) {
+            callback.accept(null);
+        } else {
+            process.getEnvironment().loop().schedule(machine.getProbeNanos(), () -> callback.accept(null));
+        }
     }
 
-    /** Probes end at once, so no message meets a suspended node. */
+    /** Only {@link #send} refuses messages meanwhile. */
     @Override
-    public void setSuspended(boolean isSuspended) {}
+    public void setSuspended(boolean isSuspended) {
+        this.isSuspended = isSuspended;
+    }
 
     @Override
     public void setDuplicateListener(DuplicateListener listener) {}

@@ -282,6 +282,20 @@ class TokenScenarioTest {
     }
 
     @Test
+    void nodeThatWasDownRefusesItsFirstRequestAfterASlowDuplicateCheck() {
+        target.getMachine().killProcess();
+        assertThat(revokeToken(NAME)).containsExactly(target.getNodeId());
+        target.getMachine().setProbeNanos(Duration.ofSeconds(1).toNanos());
+        // No message reaches the node within the 250 ms after which it asks its peers.
+        simulation
+                .getNetwork()
+                .setInterceptor((_, receiver, _) -> receiver.equals(target.getNodeId()) ? 400_000_000 : 0);
+        target.start();
+        assertThat(isAccepted(target, TOKEN)).isFalse();
+        assertThat(isAccepted(target, BOOTSTRAP_TOKEN)).isTrue();
+    }
+
+    @Test
     void revocationIsStillGossipedAfterItsNameIsReusedAndAllNodesRestart() {
         simulation.getNetwork().isolateNode(target.getNodeId());
         revokeToken(NAME);

@@ -194,7 +194,7 @@ public final class AdminClient implements ClusterAdmin {
 
     @Override
     public CompletableFuture<Void> fetchMetadata() {
-        return runAsMember(() -> exchange.fetchMetadata().thenRun(() -> {
+        return runAsMember(() -> fetchAfterDuplicateCheck().thenRun(() -> {
             // Without its directory file, a node has only the possibly older metadata of its replica, and no peer to
             // ask.
             Route route = directory.getRoutes().findSystemRoute();
@@ -336,6 +336,13 @@ public final class AdminClient implements ClusterAdmin {
             cause = "the placement controller is unreachable, and " + cause;
         }
         return "the operation did not finish within " + timeout.toMillis() + " ms: " + cause;
+    }
+
+    /** The check suspends the transport, so a fetch would take every peer for unreachable and end without a reply. */
+    private CompletableFuture<Void> fetchAfterDuplicateCheck() {
+        CompletableFuture<Void> check = new CompletableFuture<>();
+        membership.runAfterDuplicateCheck(() -> check.complete(null));
+        return check.thenCompose(_ -> exchange.fetchMetadata());
     }
 
     private <T> CompletableFuture<T> runAsMember(Supplier<CompletableFuture<T>> operation) {
