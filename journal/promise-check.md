@@ -425,6 +425,53 @@ Two random nodes of five may share no range, and one lossy scenario lost nothing
 
 Not checked: the loss of writes that were not fsynced, `--anchor-dir`, TLS, faults of the broker, growth of topics, transactions, Kafka's `delete` records, and backups of earlier releases.
 
+## Reuse, values, reports and erasures
+
+A model that wrote none of them checked updates in place, stored sets and columns, repeated counts, values, reports and erasure logs. By their code, the earlier checks could hardly reach the reuse:
+their random expressions seldom repeat, and their families of tags are too small to store. So `audience_check.py` has an analyst's data. A value is 26 more masks in the model, one per binary digit, so deletions
+and partly rejected writes needed no new code.
+
+| Promise | Checked by |
+|---|---|
+| A repeated count, on any replica, and a count from stored sets equal a scan | 16 texts on three dates, new counts and batches of bands, against the versions that each may see |
+| An increment applies once; an assignment is atomic for each user; a remove, drop or deletion discards values | Comparisons, sums, aggregates and lookups, after retries through any node |
+| A report reads one version of each range | Histograms, crosstabs and indexes beside the writes; the buckets must add up |
+| A query after a change of a definition uses it | The same text before and after, through random nodes |
+| A restore omits the users erased since its backup, and has the last suppressions | All tag sizes, 48 audiences, 20 aggregates and 220 lookups, after erasures under faults |
+| A replica that votes during its load loses no write | `kill_in_turn`. The data loads too fast to be sure of hitting that interval; the simulator's slow loads do |
+
+Each run was made once, on a machine with a load average of 40 to 160, except the two at 316b5313, which shared eight reserved cores. **The load was light: 0.5 to 4 writes and 7 to 65 counts per second.**
+The faults were kills of one, two or all nodes, pauses, partitions, one-way cuts, and empty and old disks.
+
+| Commit | Check | Faults | Checks | Counts of a range without a scan | Result |
+|---|---|---|---|---|---|
+| aec097ea | `testkit/faults test` | All 14; 67 splits, 231 moves | 5,250 reads | | No violation |
+| aec097ea | Audiences, dense | 12 | 2,842 | 51% | No violation |
+| aec097ea | The same | 9 | 7,486 | 66% | Two false alarms: the check gave two labels one name |
+| 316b5313 | The same | 10 | 15,420 | 64% | No violation |
+| 316b5313 | Audiences, strings | 9 | 12,195 | 61% | No violation |
+| 63c8ed26 | Audiences, hashed | 9 | 7,397 | 39% | No violation |
+| 316b5313 | `testkit/promises`, dense | 9 of its 12 kinds | 9,596 | | No wrong answer or loss. The finding below; two outdated API statements; and a large overlap that exceeded its 5 s, probably for lack of CPU time |
+
+Heap histograms of the dense run at 316b5313 showed up to 14 stored sets, 3 columns and 6 logs per node. The check notices their errors: a column that ignores removes gave 225 violations, and 257 at 63c8ed26,
+and `repeat-shared-at-later-index` gave 299.
+
+**Finding: a node that had just started accepted a token that was revoked while it was down.** Its check for a duplicate suspends the transport. If that took over 250 ms, as with a cold TLS handshake, the fetch of the metadata took every peer
+for unreachable and ended. Release 0.3.0 suspends the transport in the same way, and the simulator's probes took no time. The fetch now follows the check. With links of 0.4 s, six of six restarts accepted the token before, and none of four after.
+`TokenScenarioTest.nodeThatWasDownRefusesItsFirstRequestAfterASlowDuplicateCheck` fails without the fix.
+
+Not checked again: Kafka and `orthant recover` on real processes, power losses, object storage, overflows, and groups.
+
+All 75 planted bugs apply and compile. The simulator had 45 to 100 s for each at aec097ea, which was only about 10 to 30 seeds. Each catch passes without its patch.
+
+| Outcome | Planted bugs |
+|---|---|
+| Caught by seeds 1 to 12 | 29, among them the three of repeated counts and both of reports |
+| Caught by the test that [testing.md](../docs/testing.md#planted-bugs) names | All 14, with `export-mixes-tag-versions`. `recovery-aborts-committed-operations` first survived: its test read the save while a staged copy still stood in for it, and now reads again after that |
+| Caught by another unit or scenario test | 20, among them the remaining ones of tilings and tag operations |
+| Not caught in that time, nor by the tests that I tried | `ack-at-commit`, `read-during-restore`, `write-during-restore`, `discard-committed-restore`, `identity-reboot-keeps-vote`, `recovery-forgets-previous-ids` |
+| No seeds run, and the tests that I tried passed or gave no result | `loss-keeps-staged-copy`, `identity-only-named-candidates`, `identity-pending-old-store-votes`, `identity-replaced-in-one-entry`, `identity-third-voter-leaves-at-once`, `identity-unnamed-acknowledges` |
+
 ## Fixtures
 
 `DataDirectoryTest` opens a data directory and restores a backup of format version 1, both in

@@ -177,11 +177,14 @@ This time I read the old and new bodies, except for the renamed Kafka tests.
 
 ## Changes during the work on reuse, reports and erasures
 
-The fourth model read the changes to existing tests, the simulator and the fault tests from 9e9f4447 to REVIEWED, apart from the golden schema files and the bodies of new tests.
-No fault test has another limit, timing, workload or seed in order to pass.
+The fourth model read the changes to existing tests, the simulator and the fault tests from 9e9f4447 to 1be8a88e, apart from the golden schema files and the bodies of new tests.
+No existing fault test has another limit, timing, workload or seed in order to pass. Three tests of performance did get other inputs or bounds after failures; they come first.
 
 | Change | Verdict |
 |---|---|
+| The light case of `EvaluatorAffinityTest` went from 300 counts/s of 60 µs to 150 of 300 µs | **Changed after it failed,** with a share of 0.66, once cheap rounds stayed on the leaders. The case was new, and both sides of the threshold have a test. But near the threshold a range does alternate between replicas, and no test bounds that |
+| The new overload tests of `UpdateAdmissionTest` | **By their author's list, three bounds were raised by 12 to 27% after the first runs,** and the rate from 100/s to 500. So they record what the product does, not a target. No earlier bound changed |
+| `PlanTest.probesAWideFactorWithTheRowsOfSelectiveOnes` has filters that select 2.4 times fewer rows | **It follows the product,** whose estimate of a probe rose by that factor in 89e3ffde. It compares estimates and keeps its bounds, so it is as strict about the choice to probe, but over a narrower range of filters |
 | `RecoveryRun` takes no lower bound from a replica that is loading | **Slightly weaker.** Such a replica has no readable tags, but its log counts in a recovery. The check of complete ranges is unchanged |
 | Two tests of `ImportAdmissionTest` lose `@ExpectedToFail` | **They now allow a stall of 3 s** before the other import runs, and assert a refusal before that. The old ones demanded it at once, of an upload that was merely unclosed. That is the design's limit, not the old expectation |
 | `HeapFootprintTest.chargesTheNamesOfDroppedTags` is renamed and loses the mark | Same data and bound, on the budget that counts the names. It also checks their release |
@@ -195,3 +198,8 @@ No fault test has another limit, timing, workload or seed in order to pass.
 | `ReplicaHostFixture.awaitCount` also waits for the load | Sound; the timeout is the same |
 | The simulator draws slow loads and reports; `TokenWorkload` reads reports; `StoredSetsScenarioTest` has bands | Stricter. Reports take 3 of 16 reads, so each other kind is rarer by that share |
 | The fault benchmark's rolling restart lasts 24 s per node instead of 220 s for nine; a zone that cannot be repaired stays lost for 35 s | The first is 4 s shorter at the default size. The second applies only to clusters on which the scenario could not end |
+| `ReuseTest` and `StoredSetsScenarioTest` count bands in passes of six or more | They follow the product. The column's cost is now bounded relative to a scan, no longer by 5 µs. The rollover has ten ages instead of three, and an older version |
+| The breakdowns of `EvaluatorTest` and `RandomHistoryTest` select tags by ID | The pages by name moved to the server, where `QueryResultsTest` has a new test of them |
+| `SecurityTest` expects 400 for an empty POST that needs no role; the console's fixture allows the provider's origin | Only the new sign-on uses either |
+| The fault benchmark extends its load until a scenario ends | Stricter: no event outlasts the load |
+| `no-restore-fence` and `no-tiling-overlap-check` have new context; `Archives` also stores erasures | Each patch breaks the same rule, and fails a unit test. No fixture changed |

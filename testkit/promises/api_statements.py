@@ -255,11 +255,11 @@ class ApiCheck:
         self.expect_error("/v1/count", {"expression": "ALL", "form_id": 2}, "invalid_request", "form_id")
         for body in (b"", b"[]", b"{}", b'{"expression":"ALL"} x', b'{"expression":"ALL","expression":"ALL"}'):
             self.expect_error("/v1/count", body, "invalid_request")
-        self.expect_error("/v1/updates", {"updates": [self.build_update("a", [1], "put")]}, "invalid_request", "put")
+        self.expect_error("/v1/updates", {"updates": [self.build_update("a", [1], "set")]}, "invalid_request", "set")
         self.expect_error("/v1/admin/split", {"at_id": 65537}, "invalid_request", "65537")
         self.expect_error("/v1/admin/move", {"range_id": "0", "from_node": "x", "to_node": "y"}, "invalid_request")
         self.expect_error("/v1/absent", None, "not_found")
-        for path, status in (("/v1/count", 405), ("/healthz", 200), ("/readyz", 200), ("/openapi.yaml", 200)):
+        for path, status in (("/v1/updates", 405), ("/healthz", 200), ("/readyz", 200), ("/openapi.yaml", 200)):
             response = self.session.send_to_any_node(path)
             self.compare(path, response, response.status, status)
 
