@@ -469,8 +469,8 @@ All 75 planted bugs apply and compile. The simulator had 45 to 100 s for each at
 | Caught by seeds 1 to 12 | 29, among them the three of repeated counts and both of reports |
 | Caught by the test that [testing.md](../docs/testing.md#planted-bugs) names | All 14, with `export-mixes-tag-versions`. `recovery-aborts-committed-operations` first survived: its test read the save while a staged copy still stood in for it, and now reads again after that |
 | Caught by another unit or scenario test | 20, among them the remaining ones of tilings and tag operations |
-| Not caught in that time, nor by the tests that I tried | `ack-at-commit`, `read-during-restore`, `write-during-restore`, `discard-committed-restore`, `identity-reboot-keeps-vote`, `recovery-forgets-previous-ids` |
-| No seeds run, and the tests that I tried passed or gave no result | `loss-keeps-staged-copy`, `identity-only-named-candidates`, `identity-pending-old-store-votes`, `identity-replaced-in-one-entry`, `identity-third-voter-leaves-at-once`, `identity-unnamed-acknowledges` |
+| Not caught in that time, nor by the tests that I tried | `ack-at-commit`, `read-during-restore`, `write-during-restore`, `discard-committed-restore`, `identity-reboot-keeps-vote`, `recovery-forgets-previous-ids`, `loss-keeps-staged-copy` |
+| No seeds run, and the tests that I tried passed or gave no result | `identity-only-named-candidates`, `identity-pending-old-store-votes`, `identity-replaced-in-one-entry`, `identity-third-voter-leaves-at-once`, `identity-unnamed-acknowledges` |
 
 ## Fixtures
 
