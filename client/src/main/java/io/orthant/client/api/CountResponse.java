@@ -20,6 +20,12 @@ public record CountResponse(
         @Nullable String today,
         @Nullable Long minAudienceSize)
         implements QueryResponse {
+    public CountResponse {
+        if (disclosedCount == null && minAudienceSize == null) {
+            throw new IllegalArgumentException("count is null without min_audience_size");
+        }
+    }
+
     public CountResponse(
             long count,
             @Nullable List<String> unverifiedTags,
