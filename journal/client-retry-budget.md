@@ -3,7 +3,7 @@
 ## Problem
 
 Both clients repeated a failed write until its timeout of 30 s, at least once per second, and the Java client keeps up to 4,096 calls. An overloaded cluster
-therefore got thousands of retries per second on top of the new requests, and [did not recover](bug-retries-sustain-overload.md) when those fell to 30% of its capacity.
+therefore got thousands of retries per second on top of the new requests, and [did not recover](bugs/retries-sustain-overload.md) when those fell to 30% of its capacity.
 Only hedges had a budget. Both clients already waited for `Retry-After`.
 
 ## Options

@@ -23,4 +23,4 @@ The marker is the same for both formats, so a reader that only stores the bytes 
 tab, which no line of IDs contains. The Python client fetches a truncated part again; the Java client throws.
 
 A program that calls `/v1/export` without the field, behind such a proxy, still cannot tell, unless the node
-[sees the proxy and refuses](bug-raw-export-truncation.md).
+[sees the proxy and refuses](bugs/raw-export-truncation.md).

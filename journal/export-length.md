@@ -16,7 +16,7 @@ but not every proxy sends it.
 After a failover, a range is read at a newer version, whose text may be longer. The response would then reach its length in the middle of the IDs, and look complete.
 So the stream fails before it exceeds the length, and the last block waits for the stream's end.
 
-I had assumed that every client checks the length. [The earlier attempt](bug-raw-export-truncation.md) had found that Python's `urllib` does not in a loop of `read(65536)`, where it did notice a missing chunk.
+I had assumed that every client checks the length. [The earlier attempt](bugs/raw-export-truncation.md) had found that Python's `urllib` does not in a loop of `read(65536)`, where it did notice a missing chunk.
 So the socket has `SO_LINGER` 0 until the last byte is written, and closes without TLS's `close_notify`. An abort and a crash then both arrive as a reset.
 Without TLS, Python 3.11 then raises even in an iteration over lines. With TLS, Java reports the reset, but Python's loop still ended without an error, presumably because its `ssl` module takes
 a reset for the end of the stream. So with TLS, an aborting node writes a record that cannot be decrypted, and closes without a reset, which would discard it. A fatal alert would be

@@ -3,7 +3,7 @@
 ## Problem
 
 [Extensible messages](extensible-messages.md) let two releases decode each other, but no node knew another's release. So each change of behavior needed a branch for old peers, which stayed for ever:
-a link survey that counted two old nodes as connected, a duplicate notice without a version, and a check of imports in both directions. One gap [could not be closed at all](bug-import-repeats-after-upgrade.md),
+a link survey that counted two old nodes as connected, a duplicate notice without a version, and a check of imports in both directions. One gap [could not be closed at all](bugs/import-repeats-after-upgrade.md),
 because an old leader cannot be changed, and nobody could tell when the last one had gone.
 
 Binding votes to disks cannot run beside the old rule, so 0.4.0 needs a full stop. That was the moment to delete those branches, and to add what avoids the next stop.

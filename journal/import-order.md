@@ -3,7 +3,7 @@
 ## The problem
 
 Rows with an `op` column depend on their order. Up to 0.3.0, the order of several files came from their names: 620 lines classified counters, dates, times, UUIDs and partitions.
-Nine journal entries, starting with [numbered partitions](bug-numbered-partitions-out-of-order.md), each fixed another naming scheme, and three known issues remained. `3101` before `0102` is a date or a counter, and a shell
+Nine journal entries, starting with [numbered partitions](bugs/numbered-partitions-out-of-order.md), each fixed another naming scheme, and three known issues remained. `3101` before `0102` is a date or a counter, and a shell
 sorts a pattern before the command sees it. No rule for names can be complete, and each failure left the wrong users in a tag with exit status 0.
 
 ## The decision
@@ -28,7 +28,7 @@ refused, unless `--in-order` states that its arguments are a sequence. The files
 | Intersect each batch with an `IdSet` of the removals | Not built: a merge is linear in the removals, once per batch of 131,072 rows |
 | A hash table of removed IDs per tag | Chosen. It is charged 72 bytes per pair; beyond a quarter of the heap, the passes repeat for partitions of the IDs |
 
-[An earlier entry](bug-guessed-file-order.md) had rejected this design for "a second pass and unbounded memory". The partitions bound the memory, and the pass costs this much:
+[An earlier entry](bugs/guessed-file-order.md) had rejected this design for "a second pass and unbounded memory". The partitions bound the memory, and the pass costs this much:
 
 | `orthant import`, in seconds | 0.3.0 | With these checks and [the rules for rows](import-rules.md) |
 |---|---|---|

@@ -7,7 +7,7 @@ Superseded by [kafka-offsets.md](kafka-offsets.md).
 A range keeps one sequence per producer, and applies a request with a higher one whole. A Kafka partition's sequence is the last offset of a request.
 That is exact only if every consumer cuts the partition into the same requests. The bounds were kept in the metadata of Kafka's commit, which a reset erases,
 an expiry deletes and an unclean election rolls back. A conflict was always taken for a harmless replay. Four bugs had this root:
-`bug-kafka-late-write.md`, `bug-kafka-rewind.md`, `bug-kafka-truncation.md` and `bug-kafka-long-stop.md`.
+`bugs/kafka-late-write.md`, `bugs/kafka-rewind.md`, `bugs/kafka-truncation.md` and `bugs/kafka-long-stop.md`.
 
 ## Options
 

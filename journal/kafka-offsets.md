@@ -3,7 +3,7 @@
 ## The problem
 
 Release 0.3.0 kept a partition's position in two places, Kafka's commit and a cursor in the first range, and the data in a third. A
-rollback could move one without the others. Eleven fixes (`bug-kafka-*.md`) each added a way to notice that: cursor sequences in the commit,
+rollback could move one without the others. Eleven fixes (`bugs/kafka-*.md`) each added a way to notice that: cursor sequences in the commit,
 a recovery epoch, a loss generation derived from a clock, probe requests. Five known issues remained, four of which skipped records
 silently. Even when the detection worked, the remedy was a new group and a guessed time.
 

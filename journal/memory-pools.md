@@ -49,7 +49,7 @@ Merging the pages of idle times into the pool of large results at first let two 
 
 ## Imports
 
-An import that waits really holds its heap, which is why [earlier attempts](bug-stalled-range-blocks-imports.md) failed. The tree can lend that heap: after 3 s without progress, the import's charge moves to `stalled_imports` if another needs its permit.
+An import that waits really holds its heap, which is why [earlier attempts](bugs/stalled-range-blocks-imports.md) failed. The tree can lend that heap: after 3 s without progress, the import's charge moves to `stalled_imports` if another needs its permit.
 When that pool is full, an import that has waited 10 s for a range fails, so no number of them blocks other ranges. Its batches leave the pool of bulk writes too.
 
 A stalled *sender* is never failed, since a pipe cannot be repeated. So for those the threshold only doubles.

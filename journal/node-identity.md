@@ -9,9 +9,9 @@ That one number had to tell a rollback from a replacement, an empty mount point 
 
 | Mechanism | Added for | What stayed open |
 |---|---|---|
-| Up to 1,024 gaps, merged in the middle | [Crash loops](bug-crash-loop-drops-evidence.md) | A merged gap accused an intact disk |
-| Provisional disks, which showed no position | [Empty mount points](bug-empty-start-beside-running-node.md) | One append in one range marked the real disk as old in all |
-| Fsynced witnesses before a vote, and a `DiskReport` in each reply to a count | [Replaced disks](bug-replaced-node-returns.md) | A later member never heard of the replacement, and a cut link blocked the range |
+| Up to 1,024 gaps, merged in the middle | [Crash loops](bugs/crash-loop-drops-evidence.md) | A merged gap accused an intact disk |
+| Provisional disks, which showed no position | [Empty mount points](bugs/empty-start-beside-running-node.md) | One append in one range marked the real disk as old in all |
+| Fsynced witnesses before a vote, and a `DiskReport` in each reply to a count | [Replaced disks](bugs/replaced-node-returns.md) | A later member never heard of the replacement, and a cut link blocked the range |
 | Inode and birth time in each batch | File copies | Nothing for block snapshots; without birth times, each restart was a copy |
 
 With identities in the configuration, the node no longer has to keep other disks from voting. It only has to say honestly who it is.

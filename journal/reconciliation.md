@@ -10,16 +10,16 @@ different instants reaches the same states without the option.
 
 | Value that does not go back | Where it is | Effect | Now |
 |---|---|---|---|
-| Bounds | Routes, right halves, tombstones | [Overlapping ranges](bug-lost-split.md) | The range repeats the split |
+| Bounds | Routes, right halves, tombstones | [Overlapping ranges](bugs/lost-split.md) | The range repeats the split |
 | Generation | Routes, the controller | The range is never current, so nothing repairs or splits it | Raised above all known ones |
 | Term | Routes, the controller, versions of members | Its reports and leader hints are ignored | Raised before the election |
-| Members | Replicas of a later configuration | [A removed replica wins](bug-removed-replica-leads.md) | The newer log wins |
+| Members | Replicas of a later configuration | [A removed replica wins](bugs/removed-replica-leads.md) | The newer log wins |
 | Removals | Tombstones | A voter never votes, so nobody is elected | The voter is dropped |
 | Next replica ID | Tombstones | A node refuses the snapshot of a new replica | Raised |
-| Operation IDs | All other ranges, running coordinators | [Ignored saves and drops](bug-reissued-operation-ids.md) | The first range skips 2^24 IDs |
-| Resolved operations | The first range | [Stale staged copies](bug-stale-staged-copy.md) | Discarded |
+| Operation IDs | All other ranges, running coordinators | [Ignored saves and drops](bugs/reissued-operation-ids.md) | The first range skips 2^24 IDs |
+| Resolved operations | The first range | [Stale staged copies](bugs/stale-staged-copy.md) | Discarded |
 | Records of switched tags | All other ranges | `tag_incomplete` until the next operation | An empty operation follows |
-| Metadata version | Every directory | [Ignored revocations](bug-ignored-metadata.md) | An offset, and the newest copy is adopted |
+| Metadata version | Every directory | [Ignored revocations](bugs/ignored-metadata.md) | An offset, and the newest copy is adopted |
 | Restore epochs | All other ranges | A partly loaded range is opened as restored | The attempt fails with `conflict` |
 
 Two values go back without harm. A producer's sequences return to the state of the data, so a retry applies again where it was lost. The range's
@@ -41,13 +41,13 @@ before that commit leads to the same election again.
 ## The protocol
 
 1. An election passes the `RecoveryGate` unless it has a majority of intact voters, or one intact voter of two. The first election after the operator has vouched for a disk
-   [passes it too](bug-abandoned-history.md), with the nodes that answer.
+   [passes it too](bugs/abandoned-history.md), with the nodes that answer.
 2. The candidate's node asks **every** node for its replicas, tombstones, routes, metadata and evidence of operations. The range's own members do
    not suffice, since an old log does not name the nodes that hold its successors. Replies add the nodes that they know.
-3. A replica with a newer [committed entry](bug-survey-ignores-unapplied-entries.md) wins. It sends its state, because it may be a learner. The candidate also takes its [uncommitted entries](bug-survey-ignores-learner-suffix.md).
+3. A replica with a newer [committed entry](bugs/survey-ignores-unapplied-entries.md) wins. It sends its state, because it may be a learner. The candidate also takes its [uncommitted entries](bugs/survey-ignores-learner-suffix.md).
 4. Without the option, any proof of a lost split, move or operation stops the range. That is the copy at different instants.
 5. Otherwise the first entry is a `Reconcile`. Its margins cover what no reply shows, such as an operation ID that only a running coordinator has. With the option, the values also
-   [follow the clock](bug-second-accepted-loss.md).
+   [follow the clock](bugs/second-accepted-loss.md).
 
 Replicas without a leader cannot apply the ends of their logs, so both sides decode those entries. Comparing only applied
 states would report losses in a consistent copy.
@@ -66,7 +66,7 @@ A step that does nothing now says so (`TagStep.NOT_APPLIED`), and a revocation r
 
 - Such an election waits for every member of the cluster, also for one that holds nothing of the range. That includes the start of a copied cluster,
   and a full restart on a file system without birth times. A node that is gone must be removed, or started empty.
-- `Reconcile` is a new command of log format 3. Nodes of 69a9d54 do not answer the survey, so none that runs receives it ([one did](bug-operator-step-ends-old-node.md)).
+- `Reconcile` is a new command of log format 3. Nodes of 69a9d54 do not answer the survey, so none that runs receives it ([one did](bugs/operator-step-ends-old-node.md)).
 - With the option, a replace that is staged in the range is discarded there, even if it was complete.
 
 ## What remains

@@ -5,7 +5,7 @@ How a node gets its identity is in [node-identity.md](node-identity.md). This fi
 ## Problem
 
 A vote belonged to a node ID. A new disk inherited it after a "recovery" that only the leader and some witnesses knew of, while the old disk could still use it.
-Each fix ([1](lost-state.md), [2](bug-replaced-node-returns.md), [3](bug-rollback-after-reboot.md), [4](bug-cut-link-after-reboot.md)) added a grade of loss, a nonce or a wait, and left a case.
+Each fix ([1](lost-state.md), [2](bugs/replaced-node-returns.md), [3](bugs/rollback-after-reboot.md), [4](bugs/cut-link-after-reboot.md)) added a grade of loss, a nonce or a wait, and left a case.
 Scenario tests of five cases stayed marked as failing. In two, the old disk formed a majority with a replica that had never reached the replacement, and returned a stale count.
 In three, the wait for witnesses, which was meant to prevent that, let one cut link stop a range.
 

@@ -47,7 +47,7 @@ of node IDs are symmetric, so the existing report each second is also the reply.
 
 ## The wait after a reboot
 
-The [wait for all replicas](bug-rollback-after-reboot.md) has since replaced this design.
+The [wait for all replicas](bugs/rollback-after-reboot.md) has since replaced this design.
 
 A witness counts while it echoes recent positions; its frames alone would hide a one-way cut.
 

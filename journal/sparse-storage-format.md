@@ -12,7 +12,7 @@ The [analyst workload](../docs/benchmarking.md#analyst-workload) has a million t
 | At most 3 bytes of RSS per pair and replica. A range pays nothing for a tag without members in it | 6.8 to 8.5 [at an eighth of the users](analyst-benchmark.md), of which the heaps are 4.1. A split copies all tags, at 72 bytes each |
 | A node of 8 cores applies 5 million pairs/s, 60% of them in one or two ranges | At most 2 million. A range has one writer, which copies what it edits while a count holds the version |
 | Stored unions and repeated counts follow the edits | The edit log does not know which edits changed anything |
-| A tenth of the tags, with a fifth of the pairs, is replaced in 15 minutes | Every range logs every name, and a switch [takes seconds](bug-retried-count-awaits-apply-backlog.md) |
+| A tenth of the tags, with a fifth of the pairs, is replaced in 15 minutes | Every range logs every name, and a switch [takes seconds](bugs/retried-count-awaits-apply-backlog.md) |
 | A killed node votes within 20 s; a cluster restarts in 60 s | A start decodes and allocates each tag of each range |
 | `put`, `increment` and `assign` cost at most three adds | No values |
 

@@ -6,11 +6,11 @@ A save, replace or drop cost something for each tag in each range, whether or no
 
 | Cost | How it showed |
 |---|---|
-| `Stage` of a prefix replace made an empty copy of every tag | Those names [were not charged](bug-staged-copies-not-charged.md), and the step [took seconds](bug-retried-count-awaits-apply-backlog.md) |
+| `Stage` of a prefix replace made an empty copy of every tag | Those names [were not charged](bugs/staged-copies-not-charged.md), and the step [took seconds](bugs/retried-count-awaits-apply-backlog.md) |
 | A prefix could only be replaced whole | A second copy of a fifth of all pairs, and no progress that survives a crash |
 | A count that met a half-switched operation switched *all* its tags on a fork, in every range that lagged | Read in the code |
 | Each switch that had input replaced the known users | Read in the code. It invalidates every stored result that follows their edits |
-| Each switch copied, hashed and sorted up to 4,096 records, and a lookup tried every prefix of the name | [Slow saves](bug-shared-records-slow-saves.md) |
+| Each switch copied, hashed and sorted up to 4,096 records, and a lookup tried every prefix of the name | [Slow saves](bugs/shared-records-slow-saves.md) |
 | A save or drop made its entry node contact a replica of every range | 681 peers among 1,000 nodes |
 
 ## Options
@@ -73,7 +73,7 @@ Before any of this, `benchmarks/idle-ranges` took 1.52, 0.82 and 0.63 s for a sa
 | Ranges that differ share no records | Fixed |
 | Polls beyond the queue's capacity compare all waiters | Fixed: such a poll yields only to the 8 oldest waiters with precedence. Its test had come to fail for another reason, the write budget of its one node |
 | Every range logs every name of a drop | Retention now sends 16 or more adjacent idle tags as one interval. Lists of clients, and idle tags between active ones, are as before |
-| A retried count awaits the apply backlog | [Fixed](bug-retried-count-awaits-apply-backlog.md) in the read protocol |
+| A retried count awaits the apply backlog | [Fixed](bugs/retried-count-awaits-apply-backlog.md) in the read protocol |
 | A dropped name outlives the hour beside an open replace | Open. Records expire in the order of their operations. The parts of `--replace-prefix` are open for seconds, so it does not cause this |
 
 ## Empty slots

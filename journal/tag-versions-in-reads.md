@@ -63,7 +63,7 @@ warm-up, so the second warms up longer and interleaves the two kinds.
 - If a query's frames reach its ranges further apart than a whole save takes, each attempt meets a newer save, and the query fails with
   `tag_incomplete`. A test forces that with a delay of 1 s. Only keeping replaced copies would avoid it.
 
-The second limit was later lifted, and an attempt at the first was undone; see [bug-reads-fail-beside-saves.md](bug-reads-fail-beside-saves.md).
+The second limit was later lifted, and an attempt at the first was undone; see [bugs/reads-fail-beside-saves.md](bugs/reads-fail-beside-saves.md).
 
 ## Wrong guess
 

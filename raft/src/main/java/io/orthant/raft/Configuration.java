@@ -126,7 +126,7 @@ public record Configuration(long generation, List<Member> members, int nextRepli
 
     /**
      * Promotes {@code learner}. Up to the third, a new voter is pending, because an election among fewer voters does not intersect
-     * every majority that includes it (journal/bug-third-voter.md).
+     * every majority that includes it (journal/bugs/third-voter.md).
      */
     public Configuration withVoter(Member learner, Identity identity) {
         Status status = getVoterCount() < 3 ? Status.PENDING : Status.SETTLED;

@@ -1,7 +1,7 @@
 package io.orthant.server.node;
 
 /**
- * The amount of data and requests in a {@link WarmUp}. See journal/bug-counts-fail-after-a-first-load.md.
+ * The amount of data and requests in a {@link WarmUp}. See journal/bugs/counts-fail-after-a-first-load.md.
  *
  * @param maxUpdatesPerRequest large requests take other branches in parsing, mapping and applying
  * @param countThreadCount enough for counts to share batches

@@ -10,7 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-/** See journal/bug-reply-to-earlier-process-hides-directory.md. */
+/** See journal/bugs/reply-to-earlier-process-hides-directory.md. */
 class DelayedReportReplyTest {
     private final PlacementCluster cluster = PlacementCluster.found(1, 5, 0);
 

@@ -154,7 +154,7 @@ class AbandonedHistoryScenarioTest {
 
     /**
      * The report describes the log that n1 had before it was rebuilt. It is a real one, or one that is forged to name the current term
-     * and replica IDs of the new cluster (journal/bug-stale-conflict-report.md).
+     * and replica IDs of the new cluster (journal/bugs/stale-conflict-report.md).
      */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})

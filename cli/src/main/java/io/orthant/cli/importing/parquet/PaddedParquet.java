@@ -38,7 +38,7 @@ import java.util.zip.CRC32;
 
 /**
  * Copies a file of fastparquet without the zero bytes that it appends to each data page of version 1. Hardwood refuses those as
- * damage, and has no option for them. See journal/bug-valid-import-files-refused.md.
+ * damage, and has no option for them. See journal/bugs/valid-import-files-refused.md.
  */
 final class PaddedParquet {
     private static final byte[] MAGIC = "PAR1".getBytes(US_ASCII);

@@ -9,7 +9,7 @@ import java.util.function.Consumer;
 
 /**
  * A JSON body while it arrives. If it stalls, a request that lacks memory may evict it from any thread; only the connection's
- * thread appends and takes its bytes. See journal/bug-stalled-json-body-blocks-updates.md.
+ * thread appends and takes its bytes. See journal/bugs/stalled-json-body-blocks-updates.md.
  */
 final class BodyBuffer {
     /** A body is stalled if it has not grown by {@link #MIN_PROGRESS_BYTES} for this long. */

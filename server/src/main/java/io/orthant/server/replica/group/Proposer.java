@@ -133,7 +133,7 @@ final class Proposer implements WriteAdmission.Proposals {
 
     /**
      * The fence records the import's sequence, which makes earlier requests of its producer stale. Both entries are ordinary
-     * writes, so replicas of every release apply them alike. See journal/bug-import-not-ordered-with-its-producer.md.
+     * writes, so replicas of every release apply them alike. See journal/bugs/import-not-ordered-with-its-producer.md.
      */
     private Proposal proposeImportBatch(Write batch, Write fence, int maxProducerCount, WriteCallback callback) {
         // A lane continues only after an acknowledgement, so an earlier attempt with this sequence has applied the

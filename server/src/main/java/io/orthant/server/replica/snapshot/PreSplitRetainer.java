@@ -12,7 +12,7 @@ import java.util.OptionalLong;
 /**
  * Keeps the IDs that a replica gives up without having applied their split, as a <em>pre-split</em> replica of the right half. That
  * one lacks committed entries, so it takes no part in Raft and attests nothing until a snapshot replaces it. It may be the last
- * copy that {@code orthant recover} finds (journal/bug-missed-split-has-no-log.md).
+ * copy that {@code orthant recover} finds (journal/bugs/missed-split-has-no-log.md).
  */
 final class PreSplitRetainer {
     private PreSplitRetainer() {}

@@ -37,7 +37,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A version serves only the reads that were running at its switch, since it lacks later updates and deletions. It may vanish at
  * any time; its reader then sees the newer one, and repeats or fails. That is what bounds them (I8): by bytes, by count, by the
- * readers' timeouts, and by the budget of native memory. See journal/bug-reads-fail-beside-saves.md.
+ * readers' timeouts, and by the budget of native memory. See journal/bugs/reads-fail-beside-saves.md.
  */
 public final class ReplacedVersions {
     private static final long CHECK_PERIOD_NANOS = TimeUnit.SECONDS.toNanos(1);

@@ -13,7 +13,7 @@ import java.util.function.BiConsumer;
 
 /**
  * The proposed updates that have no outcome yet. A retry gets the outcome of its pending original instead of a log entry
- * that would apply nothing. Only the event loop may call it. See journal/bug-retries-sustain-overload.md.
+ * that would apply nothing. Only the event loop may call it. See journal/bugs/retries-sustain-overload.md.
  */
 final class PendingUpdates {
     /** The heap of a waiting retry. It is in no budget, so the retries of an update may take only as much as its batch. */
