@@ -73,7 +73,7 @@ public final class UpdateBatch {
             return this == DELETE_USERS || this == SUPPRESS_USERS;
         }
 
-        private boolean affectsEveryRange() {
+        boolean affectsEveryRange() {
             return this == CLEAR || this == DROP;
         }
     }
@@ -214,7 +214,7 @@ public final class UpdateBatch {
             return batches;
         }
         @Nullable Builder[] builders = new Builder[firstIds.length];
-        new Partitioner(firstIds, (index, update, idsOffset, idsEnd, firstRank, idCount) -> {
+        new BatchPartitioner(firstIds, (index, update, idsOffset, idsEnd, firstRank, idCount) -> {
                     Builder builder = builders[index];
                     if (builder == null) {
                         builder = new Builder(HEADER_BYTES + bytes.length / firstIds.length);
@@ -233,7 +233,7 @@ public final class UpdateBatch {
     /** Returns an upper bound of the bytes of the updates in each part of {@link #partition}, without building the parts. */
     public long[] measureParts(long[] firstIds) {
         long[] byteCounts = new long[firstIds.length];
-        new Partitioner(
+        new BatchPartitioner(
                         firstIds,
                         (index, update, idsOffset, idsEnd, _, idCount) -> byteCounts[index] += update.repeatsUser()
                                 ? update.end - update.offset
@@ -244,71 +244,6 @@ public final class UpdateBatch {
                                         + update.measureArgument(idCount))
                 .distributeUpdates(openCursor());
         return byteCounts;
-    }
-
-    private interface PartSink {
-        /** Takes the blocks of {@code update} from {@code idsOffset} to {@code idsEnd} for the part at {@code index}. {@code firstRank} IDs precede them. */
-        void acceptUpdate(int index, Cursor update, int idsOffset, int idsEnd, long firstRank, long idCount);
-    }
-
-    private static final class Partitioner {
-        private final long[] firstIds;
-        private final PartSink sink;
-        private int lastIndex;
-
-        Partitioner(long[] firstIds, PartSink sink) {
-            this.firstIds = firstIds;
-            this.sink = sink;
-        }
-
-        void distributeUpdates(Cursor updates) {
-            while (updates.next()) {
-                distributeUpdate(updates);
-            }
-        }
-
-        private void distributeUpdate(Cursor update) {
-            if (update.repeatsUser()) {
-                sink.acceptUpdate(lastIndex, update, update.idsOffset, update.idsEnd, 0, 1);
-                return;
-            }
-            IdSet.Cursor ids = update.getIds();
-            boolean hasChunk = ids.next();
-            if (!hasChunk) {
-                int partCount = update.getKind().affectsEveryRange()
-                        ? firstIds.length
-                        : update.getKind().addsMembers() ? 1 : 0;
-                for (int index = 0; index < partCount; index++) {
-                    sink.acceptUpdate(index, update, 0, 0, 0, 0);
-                }
-            }
-            long firstRank = 0;
-            while (hasChunk) {
-                int index = findPartIndex(ids.getBaseId());
-                long lastId = index + 1 < firstIds.length ? firstIds[index + 1] - 1 : Long.MAX_VALUE;
-                int offset = ids.getBlockOffset();
-                int end;
-                long pairCount = 0;
-                do {
-                    end = ids.getPosition();
-                    pairCount += ids.getCardinality();
-                    hasChunk = ids.next();
-                } while (hasChunk && ids.getBaseId() <= lastId);
-                sink.acceptUpdate(index, update, offset, end, firstRank, pairCount);
-                firstRank += pairCount;
-                lastIndex = index;
-            }
-        }
-
-        /** A binary search whose only branch is the loop; scattered IDs would mispredict any other. */
-        private int findPartIndex(long userId) {
-            int base = 0;
-            for (int length = firstIds.length; length > 1; length -= length >>> 1) {
-                int half = length >>> 1;
-                base += half & (int) ~((userId - firstIds[base + half]) >> 63);
-            }
-            return base;
-        }
     }
 
     /** Iterates over the updates in order. Only the methods that return text allocate. */
@@ -402,6 +337,14 @@ public final class UpdateBatch {
 
         public String getPrefix() {
             return new String(bytes, tagOffset, getPrefixLength(), UTF_8);
+        }
+
+        int getIdsOffset() {
+            return idsOffset;
+        }
+
+        int getIdsEnd() {
+            return idsEnd;
         }
 
         private boolean hasValidArgument(long idCount) {
