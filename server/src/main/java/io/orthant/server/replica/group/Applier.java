@@ -1,6 +1,5 @@
 package io.orthant.server.replica.group;
 
-import io.orthant.bitmap.ids.UpdateBatch;
 import io.orthant.bitmap.rows.RowDemand;
 import io.orthant.bitmap.segment.CorruptSegmentException;
 import io.orthant.bitmap.segment.SegmentSource;
@@ -62,14 +61,6 @@ import org.jspecify.annotations.Nullable;
  * version that counts get. After {@link #close}, a worker still ends in this way, and the store is freed afterwards.
  */
 public final class Applier {
-    /** Bounds the wait of counts for one run of updates, together with {@link #MAX_UPDATE_RUN_PAIR_COUNT}. */
-    private static final int MAX_UPDATE_RUN_BYTES = 2 << 20;
-
-    private static final int MAX_UPDATE_RUN_PAIR_COUNT = 1 << 16;
-
-    /** A version is published at least this often during a load. */
-    private static final int MAX_BULK_RUN_BYTES = 4 << 20;
-
     /**
      * How long a run waits for the running counts before it copies what it edits. New counts wait for both, so it is well above the time
      * that the passes of a saturated node take while they share the workers.
@@ -242,7 +233,7 @@ public final class Applier {
         if (owner != Owner.LOOP || appliedIndex >= commitIndex) {
             return;
         }
-        List<Entry> entries = selectRun(log, appliedIndex, commitIndex);
+        List<Entry> entries = EntryRuns.selectRun(log, appliedIndex, commitIndex);
         boolean isUpdateRun = RangeState.isUpdateEntry(entries.getFirst());
         long entryBytes = log.getBytesBetween(appliedIndex, appliedIndex + entries.size());
         boolean isLarge = isUpdateRun
@@ -286,19 +277,6 @@ public final class Applier {
         environment.workers().execute(Priority.WRITE, version::release);
     }
 
-    /** Returns the first unapplied entries, of which all or none are ordinary updates. */
-    private static List<Entry> selectRun(RaftLog log, long appliedIndex, long commitIndex) {
-        boolean isUpdateRun = RangeState.isUpdateEntry(log.getEntry(appliedIndex + 1));
-        long maxBytes = isUpdateRun ? MAX_UPDATE_RUN_BYTES : MAX_BULK_RUN_BYTES;
-        long lastIndex = appliedIndex + 1;
-        while (lastIndex < commitIndex
-                && RangeState.isUpdateEntry(log.getEntry(lastIndex + 1)) == isUpdateRun
-                && log.getBytesBetween(appliedIndex, lastIndex + 1) <= maxBytes) {
-            lastIndex++;
-        }
-        return log.getEntries(appliedIndex + 1, lastIndex, maxBytes);
-    }
-
     private void applyLargeEntries(List<Entry> entries, long entryBytes) {
         if (!budget.isOversized(entryBytes)) {
             applyOnBulkWorker(entries, budget.estimateGrowth(entryBytes), () -> {});
@@ -308,7 +286,7 @@ public final class Applier {
     }
 
     private void applySmallEntries(List<Entry> entries, long commitIndex) {
-        List<@Nullable Command> commands = decodeCommands(entries);
+        List<@Nullable Command> commands = EntryRuns.decodeCommands(entries);
         if (commands.stream().noneMatch(RangeState::isExpensive)) {
             // A split affects the node, which must learn of it before it handles another replica.
             List<RangeState.Result> results = applyEntries(entries, commands, Long.MAX_VALUE);
@@ -324,7 +302,7 @@ public final class Applier {
 
     /** A small batch may hold full chunks of IDs, and a save needs a bit for each row. */
     private long estimateGrowth(List<@Nullable Command> commands) {
-        long pairCount = commands.stream().mapToLong(Applier::countPairs).sum();
+        long pairCount = commands.stream().mapToLong(EntryRuns::countPairs).sum();
         return Math.min(
                 pairCount * Long.BYTES + summary.tiles().getRowCount() / Byte.SIZE + MemoryBudget.SMALL_ENTRY_BYTES,
                 budget.getMaxEstimate());
@@ -337,7 +315,7 @@ public final class Applier {
         List<RangeState.Result> results = new ArrayList<>();
         startBulkWorker(
                 _ -> {
-                    results.addAll(applyEntries(entries, decodeCommands(entries), maxDeltaBytes));
+                    results.addAll(applyEntries(entries, EntryRuns.decodeCommands(entries), maxDeltaBytes));
                     state.getStore().finishUpdates();
                 },
                 cleanup,
@@ -421,22 +399,6 @@ public final class Applier {
         budget.changeCharge(chargedBytes - previousBytes);
     }
 
-    private static List<@Nullable Command> decodeCommands(List<Entry> entries) {
-        List<@Nullable Command> commands = new ArrayList<>(entries.size());
-        for (Entry entry : entries) {
-            commands.add(RangeState.decodeCommand(entry));
-        }
-        return commands;
-    }
-
-    private static long countPairs(@Nullable Command command) {
-        return command == null
-                ? 0
-                : command.listBatches().stream()
-                        .mapToLong(UpdateBatch::getPairCount)
-                        .sum();
-    }
-
     /** Stops after the entry that takes the unsaved edits to {@code maxDeltaBytes}, and after a split, whose right half a later failure would leak. */
     private List<RangeState.Result> applyEntries(
             List<Entry> entries, List<@Nullable Command> commands, long maxDeltaBytes) {
@@ -512,7 +474,7 @@ public final class Applier {
         @Override
         public @Nullable Runnable runOnWorker() {
             if (commands.isEmpty()) {
-                decodeEntries();
+                commands.addAll(EntryRuns.decodeUpdateRun(entries));
                 if (!lock.tryLockForRun(this::resumeRun)) {
                     return this::startWaitTimer;
                 }
@@ -538,14 +500,6 @@ public final class Applier {
         private int getMaxTaskCount() {
             int coreCount = environment.workers().getParallelism();
             return coreCount == 1 ? 1 : TASKS_PER_CORE * coreCount;
-        }
-
-        private void decodeEntries() {
-            long pairCount = 0;
-            while (commands.size() < entries.size() && pairCount < MAX_UPDATE_RUN_PAIR_COUNT) {
-                commands.add(RangeState.decodeCommand(entries.get(commands.size())));
-                pairCount += countPairs(commands.getLast());
-            }
         }
 
         private void resumeRun() {
