@@ -19,7 +19,6 @@ import java.nio.CharBuffer;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Parses consecutive lines of a table, in UTF-8, into batches. The result depends only on these lines. */
@@ -54,40 +53,10 @@ final class TableBlockParser extends AbstractBaseCsvCallbackHandler<Boolean> {
      */
     private static final char END_MARKER = '\uFFFF';
 
-    /** What the decoder substitutes for bytes that are not UTF-8. Finding it in a field gives the exact line. */
-    private static final char REPLACEMENT_CHARACTER = '\uFFFD';
-
-    private static final String NOT_UTF8 = "is not valid UTF-8; save the file as UTF-8";
-
     static final char BYTE_ORDER_MARK = '\uFEFF';
 
     /** Of the largest ID. Most hashed and Snowflake IDs have as many. */
     private static final int MAX_DIGIT_COUNT = 19;
-
-    /** An integer that passed through a floating-point column and is short enough to have stayed exact. */
-    private static final Pattern EXACT_DECIMAL = Pattern.compile("[0-9]{1,15}\\.0");
-
-    private static final Pattern SCIENTIFIC = Pattern.compile("[0-9]+([.,][0-9]+)?[eE][+-]?[0-9]+");
-
-    /** What databases, data frames and spreadsheets write for a missing value. NA and None are ordinary tags too often. */
-    private static final Pattern NULL_MARKER =
-            Pattern.compile("\\\\{1,2}N|NULL|null|NaN|<NA>|#N/A|#REF!|#VALUE!|#NAME\\?|#DIV/0!|#NUM!|#NULL!");
-
-    /** As a spreadsheet or a floating-point column rounds a long number. Hexadecimal IDs such as 12e45 do not match. */
-    private static final Pattern ROUNDED_NUMBER = Pattern.compile("-?[0-9]([.,][0-9]+[eE]\\+?|[eE]\\+)[0-9]+");
-
-    private static final Pattern WHOLE_DECIMAL = Pattern.compile("-?[0-9]+\\.0+");
-
-    /** The last line of the output of psql and sqlcmd. */
-    private static final Pattern ROW_COUNT_FOOTER = Pattern.compile("\\([0-9]+ rows?( affected)?\\)");
-
-    private static final String QUOTING_REMEDY = "if that is the ID, quote it under the header user_id";
-
-    private static final String IS_COLLECTION =
-            "is a list or a map, but a cell holds one value; write one row per value";
-
-    private static final String LOST_DIGITS = "is in scientific notation, so a spreadsheet has probably dropped digits;"
-            + " export the IDs again from their source, with the column formatted as text";
 
     private final TableLayout layout;
     private final int maxFieldCount;
@@ -99,6 +68,7 @@ final class TableBlockParser extends AbstractBaseCsvCallbackHandler<Boolean> {
     private final long[] removalCounts;
     private final QuotingCheck quoting;
     private final RepeatedHeaderCheck repeatedHeader;
+    private final CellCheck cellCheck;
     private final @Nullable String tagParameter;
     private final char[] tagParameterChars;
     private final PairCollector collector = new PairCollector();
@@ -154,6 +124,7 @@ final class TableBlockParser extends AbstractBaseCsvCallbackHandler<Boolean> {
         removalCounts = new long[columnKinds.size()];
         quoting = new QuotingCheck(layout);
         repeatedHeader = new RepeatedHeaderCheck(layout);
+        cellCheck = new CellCheck(layout, usage, repeatedHeader);
         columnTags = new char[columnKinds.size()][];
         Arrays.setAll(
                 columnTags,
@@ -336,7 +307,7 @@ final class TableBlockParser extends AbstractBaseCsvCallbackHandler<Boolean> {
 
     private void collectRow() throws InvalidImportException {
         StringId stringId = scheme.hasStrings() && !userIdText.isEmpty() ? parseStringId() : null;
-        long integerId = userId >= 0 || stringId != null ? userId : parseUnusualUserId();
+        long integerId = userId >= 0 || stringId != null ? userId : CellCheck.parseUnusualUserId(userIdText);
         Kind kind;
         if (layout.opColumn() == TableLayout.ABSENT || op.equalsIgnoreCase("add")) {
             kind = Kind.ADD;
@@ -391,8 +362,8 @@ final class TableBlockParser extends AbstractBaseCsvCallbackHandler<Boolean> {
     private void readColumnTag(int column, char[] buffer, int start, int end, boolean isQuoted) {
         // A failed formula, such as #DIV/0!, is no missing number: skipping it would give a wrong sum.
         boolean isFailedNumber =
-                mappedRows != null && isFormulaError(buffer, start, end) && mappedRows.isNumberColumn(column);
-        if (!isQuoted && !isFailedNumber && isNullMarker(CharBuffer.wrap(buffer, start, end - start))) {
+                mappedRows != null && CellCheck.isFormulaError(buffer, start, end) && mappedRows.isNumberColumn(column);
+        if (!isQuoted && !isFailedNumber && CellCheck.isNullMarker(CharBuffer.wrap(buffer, start, end - start))) {
             return;
         }
         String plainNumber = CellValues.expandExponent(buffer, start, end);
@@ -400,7 +371,7 @@ final class TableBlockParser extends AbstractBaseCsvCallbackHandler<Boolean> {
             readColumnTag(column, plainNumber.toCharArray(), 0, plainNumber.length(), isQuoted);
             return;
         }
-        String problem = findTagProblem(buffer, start, end, isQuoted);
+        String problem = cellCheck.findTagProblem(buffer, start, end, isQuoted);
         if (problem != null) {
             rowError = "the value " + TagNames.describe(new String(buffer, start, end - start)) + " " + problem;
         }
@@ -424,30 +395,8 @@ final class TableBlockParser extends AbstractBaseCsvCallbackHandler<Boolean> {
         columnTagLengths[column] = prefixLengths[column] + valueEnd - valueStart;
     }
 
-    /** {@code #N/A} is how a spreadsheet writes a missing value. */
-    private static boolean isFormulaError(char[] buffer, int start, int end) {
-        return buffer[start] == '#' && !"#N/A".contentEquals(CharBuffer.wrap(buffer, start, end - start));
-    }
-
-    static boolean isWholeDecimal(String value) {
-        return value.endsWith("0")
-                && value.indexOf('.') > 0
-                && WHOLE_DECIMAL.matcher(value).matches();
-    }
-
-    static boolean isNullMarker(CharSequence value) {
-        // The first character spares most values the pattern.
-        return !value.isEmpty()
-                && canStartNullMarker(value.charAt(0))
-                && NULL_MARKER.matcher(value).matches();
-    }
-
-    static boolean canStartNullMarker(char character) {
-        return character == '\\' || character == 'N' || character == 'n' || character == '<' || character == '#';
-    }
-
     private void readTag(char[] buffer, int start, int end, boolean isQuoted) {
-        String problem = findTagProblem(buffer, start, end, isQuoted);
+        String problem = cellCheck.findTagProblem(buffer, start, end, isQuoted);
         if (problem != null) {
             rowError = "tag " + TagNames.describe(new String(buffer, start, end - start)) + " " + problem;
             return;
@@ -457,42 +406,6 @@ final class TableBlockParser extends AbstractBaseCsvCallbackHandler<Boolean> {
         } catch (IllegalArgumentException e) {
             rowError = rowError == null ? e.getMessage() : rowError;
         }
-    }
-
-    /** Returns why the characters may not be the tag that the writer of the table meant, or null. */
-    private @Nullable String findTagProblem(char[] buffer, int start, int end, boolean isQuoted) {
-        if (!isQuoted && isNullMarker(CharBuffer.wrap(buffer, start, end - start))) {
-            return "stands for a missing value; delete the row, or quote the tag if that is its name";
-        }
-        if (CellValues.isCollection(buffer, start, end)) {
-            return IS_COLLECTION;
-        }
-        for (int index = start; index < end; index++) {
-            if (buffer[index] == REPLACEMENT_CHARACTER) {
-                return NOT_UTF8;
-            }
-            String escape = index > start && buffer[index - 1] == '\\' ? describeEscape(buffer[index], isQuoted) : null;
-            if (escape != null) {
-                return escape + "; write the tag without quotes in a comma-separated file, or name it in the request";
-            }
-        }
-        return null;
-    }
-
-    /** Returns why a backslash before {@code character} may be an escape that the writer of the table added, or null. */
-    private @Nullable String describeEscape(char character, boolean isQuoted) {
-        if (layout.isGenerated()) {
-            return null;
-        }
-        boolean isTabSeparated = layout.separator() == '\t' && !layout.isVerbatim();
-        if (character == '\\' && (isQuoted || isTabSeparated)) {
-            return "has two backslashes in a row, which PostgreSQL, MySQL and Spark write for one";
-        }
-        // One column shows no separator.
-        boolean mayBeTabSeparated = isTabSeparated || layout.columnNames().size() == 1;
-        return (character == '\'' || character == '"') && !isQuoted && mayBeTabSeparated
-                ? "has a backslash before a quote, which ClickHouse and Hive add in tab-separated files"
-                : null;
     }
 
     /** Returns the value of an ID in ASCII digits, or -1 for anything else. */
@@ -512,34 +425,8 @@ final class TableBlockParser extends AbstractBaseCsvCallbackHandler<Boolean> {
         return Math.max(-1, value);
     }
 
-    private long parseUnusualUserId() throws InvalidImportException {
-        if (userIdText.isEmpty()) {
-            throw new InvalidImportException("user_id is empty");
-        }
-
-        if (scheme.hasStrings()) {
-            return collector.internUser(parseStringId());
-        }
-        if (EXACT_DECIMAL.matcher(userIdText).matches()) {
-            return Long.parseLong(userIdText, 0, userIdText.length() - ".0".length(), 10);
-        }
-        String cause = "is not a non-negative integer in plain digits";
-        if (userIdText.chars().allMatch(character -> character >= '0' && character <= '9')) {
-            try {
-                return Long.parseLong(userIdText);
-            } catch (NumberFormatException e) {
-                cause = "is above the largest ID, " + Long.MAX_VALUE;
-            }
-        } else if (userIdText.indexOf(REPLACEMENT_CHARACTER) >= 0) {
-            cause = NOT_UTF8;
-        } else if (SCIENTIFIC.matcher(userIdText).matches()) {
-            cause = LOST_DIGITS;
-        }
-        throw new InvalidImportException("user_id " + TagNames.describe(userIdText) + " " + cause);
-    }
-
     private StringId parseStringId() throws InvalidImportException {
-        String cause = findStringIdProblem();
+        String cause = cellCheck.findStringIdProblem(userIdText, isUserIdQuoted);
         if (cause == null) {
             try {
                 if (previousStringId == null || !userIdText.equals(previousIdText)) {
@@ -552,49 +439,6 @@ final class TableBlockParser extends AbstractBaseCsvCallbackHandler<Boolean> {
             }
         }
         throw new InvalidImportException("user_id " + TagNames.describe(userIdText) + " " + cause);
-    }
-
-    /** Returns why {@code userIdText} may not be the ID that the writer of the table meant, or null. */
-    private @Nullable String findStringIdProblem() {
-        if (userIdText.indexOf(REPLACEMENT_CHARACTER) >= 0) {
-            return NOT_UTF8;
-        }
-        if (repeatedHeader.isHeader(userIdText, isUserIdQuoted)) {
-            return "looks like a header among the rows, as in concatenated or sorted files; keep one header, in the first"
-                    + " line, or, " + QUOTING_REMEDY;
-        }
-        if (!isUserIdQuoted && isNullMarker(userIdText)) {
-            return "stands for a missing value; delete the row or, " + QUOTING_REMEDY;
-        }
-        if (!isUserIdQuoted
-                && (userIdText.indexOf('+') >= 0 || userIdText.indexOf('.') >= 0)
-                && ROUNDED_NUMBER.matcher(userIdText).matches()) {
-            return LOST_DIGITS;
-        }
-        if (usage == TableUsage.ID_IMPORT && layout.isVerbatim()) {
-            return null;
-        }
-        if (userIdText.indexOf(',') >= 0 && CellValues.isCollection(userIdText.toCharArray(), 0, userIdText.length())) {
-            return IS_COLLECTION;
-        }
-        if (!isUserIdQuoted && isWholeDecimal(userIdText)) {
-            return "could be an integer that passed through a decimal or floating-point column; export the IDs as integers or as"
-                    + " text or, " + QUOTING_REMEDY;
-        }
-        if (!isUserIdQuoted
-                && userIdText.startsWith("(")
-                && ROW_COUNT_FOOTER.matcher(userIdText).matches()) {
-            return "looks like the row count that a database client appends; delete the line or, " + QUOTING_REMEDY;
-        }
-        for (int index = userIdText.indexOf('\\');
-                index >= 0 && index + 1 < userIdText.length();
-                index = userIdText.indexOf('\\', index + 1)) {
-            String escape = describeEscape(userIdText.charAt(index + 1), isUserIdQuoted);
-            if (escape != null) {
-                return escape + "; export the table as CSV without escapes, or list the IDs with the format ids";
-            }
-        }
-        return null;
     }
 
     static boolean isPadding(char character, boolean includesByteOrderMark) {

@@ -311,11 +311,11 @@ public final class TableImportReader {
             previous = character;
         }
         // One character spares most values the decoding.
-        if (utf8.length < 2 || (!hasZeroFraction && !TableBlockParser.canStartNullMarker((char) utf8[0]))) {
+        if (utf8.length < 2 || (!hasZeroFraction && !CellCheck.canStartNullMarker((char) utf8[0]))) {
             return false;
         }
         String value = new String(utf8, UTF_8);
-        return TableBlockParser.isNullMarker(value) || TableBlockParser.isWholeDecimal(value);
+        return CellCheck.isNullMarker(value) || CellCheck.isWholeDecimal(value);
     }
 
     /** Returns {@code utf8} without the byte order marks that a node removes from the start of a string ID only if it has no quotes. */
