@@ -226,7 +226,7 @@ All ran on one 32-core machine, at a load average of 15 to 43 from other work.
 | The same with `--replace` | 2.8, 2.9, 2.9 | 4.2, 4.7, 3.8 |
 | 3 million users with string IDs, three `--tag-columns` | 3.63, 3.68, 3.38 | 3.88, 3.67, 3.63 |
 
-Parquet matches CSV where it loads in [parallel slices](../docs/import.md#parquet). It is slower as one request: up to 2 million rows, or with `--replace`.
+Parquet matches CSV where it loads in [parallel slices](../docs/import-formats.md#parquet). It is slower as one request: up to 2 million rows, or with `--replace`.
 
 ## Other operations
 

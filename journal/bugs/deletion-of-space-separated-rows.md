@@ -10,7 +10,7 @@
 
 **Cost.** A text export of IDs such as `Ann Lee` needs that header. Under it, IDs with commas or quotes need CSV quoting; the tester's two such lists were refused without it.
 
-**Limit.** As in imports, a space in a minority of the lines belongs to the ID. That is the [documented meaning](../../docs/user-ids.md#files), not a misread: each line of such a list is one ID, with its spaces.
+**Limit.** As in imports, a space in a minority of the lines belongs to the ID. That is the [documented meaning](../../docs/import-formats.md#string-ids), not a misread: each line of such a list is one ID, with its spaces.
 A table whose second column is mostly empty cannot be told from it.
 
 **Tests.** `StringImportTest.refusesATableWithSingleSpacesAndNoHeader` has two more inputs, which failed before. `needsAFormatOnlyForAnImportWhoseIdsMostlyHaveSpaces` now gives its deletion the header.

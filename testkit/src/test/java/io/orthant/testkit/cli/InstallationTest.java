@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import io.orthant.cli.cluster.Ports;
 import io.orthant.client.OrthantClient;
 import io.orthant.client.api.Update;
+import io.orthant.testkit.MarkdownLinks;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -33,7 +34,8 @@ class InstallationTest {
         assertThat(directory.resolve("my programs/completion/orthant.bash"))
                 .content()
                 .contains("breakdown");
-        assertThat(directory.resolve("my programs/CHANGELOG.md")).exists();
+        assertThat(MarkdownLinks.findBrokenLinks(directory.resolve("my programs")))
+                .isEmpty();
         assertThat(shell.runScript(
                         "\"$(\"$CHECKOUT/bin/find-jdk\")/bin/jar\" tf 'my programs'/lib/orthant-benchmarks-*"))
                 .contains("benchmarks/load/")
