@@ -30,7 +30,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A running import is <em>stalled</em> while it has waited for its sender or for a batch for {@link #STALL_NANOS}. If another import needs its permits, it
  * gives them up, and its memory moves to a pool of its own until it ends. If that pool is full, an import that has waited for a batch for
- * {@link #EVICTION_NANOS} fails instead, so an unavailable range never blocks the imports of others (P4).
+ * {@link #EVICTION_NANOS} fails instead, so an unavailable range never blocks the imports of others (I7).
  */
 final class ImportAdmission {
     /** The peak heap use of one import: its reader, the start of its spool, and its batches in flight with their parts. */

@@ -164,7 +164,7 @@ public final class Importer {
                                 .toList());
     }
 
-    /** The import is durable, so a range that cannot tell its tags must not fail it (P4). */
+    /** The import is durable, so a range that cannot tell its tags must not fail it (I7). */
     private ImportResponse createResponse(long pairCount, List<String> ignoredColumns, BatchSender sender) {
         List<String> unknownTags = replaceContext
                 .tagOperations()

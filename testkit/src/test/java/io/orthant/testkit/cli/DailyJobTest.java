@@ -40,7 +40,9 @@ class DailyJobTest {
             shell.runScript(WAREHOUSE_EXPORTS);
 
             for (int runIndex = 0; runIndex < 2; runIndex++) {
-                assertThat(shell.runScript(FUNCTIONS + script)).endsWith("\n1\n");
+                assertThat(shell.runScript(FUNCTIONS + script))
+                        .contains("with 1 tag and 3 pairs from 1 file in")
+                        .endsWith("\n1\n");
                 assertThat(shell.runOrthant("count", "ALL")).isEqualTo("3\n");
                 assertThat(shell.runOrthant("user", 1).lines())
                         .containsExactly(

@@ -65,7 +65,7 @@ final class AvailabilityCheck {
         target.start();
     }
 
-    /** Stops random nodes. Every range with a running majority must serve, through any node, and no other may (I7, P4). */
+    /** Stops random nodes. Every range with a running majority must serve, through any node, and no other may (I7). */
     void checkIsolation() {
         cluster.waitUntilRecovered();
         Collection<RangeDescriptor> ranges =

@@ -2,6 +2,7 @@ package io.orthant.cli.command.admin;
 
 import io.orthant.cli.command.support.ConnectionOptions;
 import io.orthant.cli.command.support.TableOutput;
+import io.orthant.cli.command.support.Terminal;
 import io.orthant.client.ErrorCode;
 import io.orthant.client.OrthantClient;
 import io.orthant.client.OrthantException;
@@ -143,16 +144,17 @@ public final class BackupCommand implements Runnable {
     static void printSummary(BackupSummary summary, String verb) {
         System.out.printf(
                 Locale.ROOT,
-                "%s backup %s of %s: %,d users, %,d pairs, %,d bytes in %,d files.%n",
+                "%s backup %s of %s: %s, %s, %,d bytes in %s.%n",
                 verb,
                 summary.name(),
                 summary.createdAt(),
-                summary.userCount(),
-                summary.pairCount(),
+                Terminal.formatQuantity(summary.userCount(), "user"),
+                Terminal.formatQuantity(summary.pairCount(), "pair"),
                 summary.byteCount(),
-                summary.fileCount());
+                Terminal.formatQuantity(summary.fileCount(), "file"));
         if (summary.erasedUserCount() > 0) {
-            System.out.printf(Locale.ROOT, "Omitted %,d users who were erased since.%n", summary.erasedUserCount());
+            System.out.println("Omitted " + Terminal.formatQuantity(summary.erasedUserCount(), "user")
+                    + " erased since the backup.");
         }
     }
 

@@ -99,7 +99,7 @@ public final class ClusterCommand {
 
     @Command(name = "stop", description = "Stop all nodes. The data stays.")
     void stopCluster(@Mixin Location location) throws IOException {
-        System.out.println("Stopped " + location.open().stop() + " nodes.");
+        System.out.println("Stopped " + Terminal.formatQuantity(location.open().stop(), "node") + ".");
     }
 
     @Command(name = "status", description = "List the nodes' processes. Exit with 0 if all run and a count succeeds.")
@@ -120,7 +120,7 @@ public final class ClusterCommand {
         if (!processes.isEmpty()) {
             try (OrthantClient client = cluster.createClientBuilder().build()) {
                 System.err.println(
-                        "The cluster serves " + Terminal.formatNumber(client.count("ALL")) + " known users.");
+                        "The cluster serves " + Terminal.formatQuantity(client.count("ALL"), "known user") + ".");
             }
         }
         return processes.size() == rows.size() ? 0 : 1;

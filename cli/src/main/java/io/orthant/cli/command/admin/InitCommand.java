@@ -1,6 +1,7 @@
 package io.orthant.cli.command.admin;
 
 import io.orthant.cli.command.support.ConnectionOptions;
+import io.orthant.cli.command.support.Terminal;
 import io.orthant.client.AdminClient;
 import io.orthant.client.ErrorCode;
 import io.orthant.client.OrthantException;
@@ -31,7 +32,7 @@ public final class InitCommand implements Runnable {
     public void run() {
         // Attempts at two nodes could found two clusters.
         connection.runAdminOperation(true, this::initialize);
-        System.out.println("The cluster serves with " + nodeCount + " nodes.");
+        System.out.println("The cluster serves with " + Terminal.formatQuantity(nodeCount, "node") + ".");
     }
 
     /** Waits for a server that was started a moment ago and does not listen yet. */

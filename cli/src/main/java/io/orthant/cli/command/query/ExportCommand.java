@@ -71,7 +71,7 @@ public final class ExportCommand implements Callable<Integer> {
                 }
             } else {
                 long idCount = writeAtomically(export, Files.exists(file) ? file.toRealPath() : file.toAbsolutePath());
-                System.err.println("Exported " + Terminal.formatNumber(idCount) + " IDs to " + file);
+                System.err.println("Exported " + Terminal.formatQuantity(idCount, "ID") + " to " + file);
             }
             // An export that has started again has another plan, which may lack a tag that was dropped meanwhile.
             if (!QueryWarnings.listWarnings(firstPlan).equals(QueryWarnings.listWarnings(export.getPlan()))) {

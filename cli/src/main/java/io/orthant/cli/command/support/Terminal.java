@@ -54,4 +54,9 @@ public final class Terminal {
     public static String formatNumber(long value) {
         return String.format(Locale.ROOT, "%,d", value);
     }
+
+    /** Returns text such as "1 pair" or "2,000 pairs". The plural of {@code noun} must be regular. */
+    public static String formatQuantity(long count, String noun) {
+        return formatNumber(count) + " " + noun + (count == 1 ? "" : "s");
+    }
 }

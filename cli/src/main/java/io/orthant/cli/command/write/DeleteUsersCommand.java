@@ -33,8 +33,8 @@ public final class DeleteUsersCommand implements Callable<Integer> {
                 responses.stream().mapToLong(DeleteResponse::deletedCount).sum();
         long unknownCount =
                 responses.stream().mapToLong(DeleteResponse::unknownCount).sum();
-        System.err.println("Deleted " + Terminal.formatNumber(deletedCount) + " users; "
-                + Terminal.formatNumber(unknownCount) + " IDs were unknown"
+        System.err.println("Deleted " + Terminal.formatQuantity(deletedCount, "user") + "; "
+                + Terminal.formatQuantity(unknownCount, "ID") + (unknownCount == 1 ? " was" : " were") + " unknown"
                 + (suppresses ? ". All of these IDs are now suppressed" : ""));
         return 0;
     }

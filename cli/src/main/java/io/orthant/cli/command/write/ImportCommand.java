@@ -213,17 +213,18 @@ public final class ImportCommand implements Callable<Integer> {
             BulkImport.Progress result = bulkImport.getProgress();
             System.out.printf(
                     Locale.ROOT,
-                    "%s %,d pairs from %,d %s in %.1f s%n",
+                    "%s %s from %s in %.1f s%n",
                     replace == null
                             ? "Imported"
-                            : String.format(
-                                    Locale.ROOT,
-                                    "Replaced the prefix %s with %,d tags and",
-                                    TagNames.describe(Objects.requireNonNull(prefix)),
-                                    replace.getProgress().tagCount()),
-                    replace == null ? result.pairCount() : replace.getProgress().pairCount(),
-                    result.sourceCount(),
-                    result.sourceCount() == 1 ? "file" : "files",
+                            : "Replaced the prefix " + TagNames.describe(Objects.requireNonNull(prefix)) + " with "
+                                    + Terminal.formatQuantity(
+                                            replace.getProgress().tagCount(), "tag") + " and",
+                    Terminal.formatQuantity(
+                            replace == null
+                                    ? result.pairCount()
+                                    : replace.getProgress().pairCount(),
+                            "pair"),
+                    Terminal.formatQuantity(result.sourceCount(), "file"),
                     (System.nanoTime() - startNanos) / 1e9);
             UserMatches matches = bulkImport.findMatches();
             if (matches != null) {

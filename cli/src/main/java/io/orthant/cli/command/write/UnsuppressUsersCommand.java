@@ -28,8 +28,8 @@ public final class UnsuppressUsersCommand implements Callable<Integer> {
                 .sum();
         long unknownCount =
                 responses.stream().mapToLong(UnsuppressResponse::unknownCount).sum();
-        System.err.println("Unsuppressed " + Terminal.formatNumber(unsuppressedCount) + " user IDs; "
-                + Terminal.formatNumber(unknownCount) + " were not suppressed");
+        System.err.println("Unsuppressed " + Terminal.formatQuantity(unsuppressedCount, "user ID") + "; "
+                + Terminal.formatNumber(unknownCount) + (unknownCount == 1 ? " was" : " were") + " not suppressed");
         return 0;
     }
 }

@@ -40,7 +40,24 @@ import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Connects one Raft replica to its state machine, the shared log and the network. */
+/**
+ * Connects one Raft replica to its state machine, the shared log and the network. It runs on the event loop.
+ *
+ * <p>{@link RaftNode} has the Raft roles, and {@link Applier} the states of the range's data. This class adds the following states:
+ *
+ * <ul>
+ *   <li><em>Not durable:</em> the replica has no image on disk yet, as after a split. It defers incoming messages and sends none, until
+ *       {@link ReplicaPersistence#isDurable} holds.
+ *   <li><em>Loading:</em> after {@link #loadTags}, it votes and appends entries, but applies none and starts no election.
+ *   <li><em>Following:</em> it appends and applies the leader's entries. It refuses proposals with {@link Outcome#NOT_LEADER}.
+ *   <li><em>Leading:</em> it has a {@link Proposer} and a {@link MemberChange}. {@link #updateLeadership} creates both when Raft wins a term,
+ *       and ends their pending requests when Raft loses it.
+ *   <li><em>Closed:</em> {@link #close} ends the leadership and releases the waiting reads. This state is final.
+ * </ul>
+ *
+ * <p>A message, a proposal or a finished task only changes memory and calls {@link #scheduleFlush}. The host then calls {@link #flushRaft} and
+ * {@link #finishFlush}, so that all inputs since the last flush share their messages and log writes.
+ */
 public final class Replica implements LocalReplica {
     /** A follower with more entries to apply is catching up, and another replica answers a read sooner. */
     private static final int MAX_AWAITED_ENTRY_COUNT = 32;

@@ -17,7 +17,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** The first range is on n1 to n3 and healthy. The second is on n4, n5 and n1, and has lost its majority (P4). */
+/** The first range is on n1 to n3 and healthy. The second is on n4, n5 and n1, and has lost its majority (I7). */
 class LargeResultIsolationTest {
     private static final long RANGE_SIZE = 1 << 20;
     private static final int CLIENT_COUNT = 100;

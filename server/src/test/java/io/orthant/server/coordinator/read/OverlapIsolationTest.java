@@ -14,7 +14,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** Four ranges are on n1 to n3. The last range is on n4, n5 and n1, and only it has the tag {@code remote} (P4). */
+/** Four ranges are on n1 to n3. The last range is on n4, n5 and n1, and only it has the tag {@code remote} (I7). */
 class OverlapIsolationTest {
     private static final long RANGE_SIZE = 1 << 20;
     private static final long LAST_RANGE_START = 4 * RANGE_SIZE;

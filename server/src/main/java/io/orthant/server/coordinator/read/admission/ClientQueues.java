@@ -66,7 +66,7 @@ public final class ClientQueues {
 
     /**
      * Selects a queue. Counts do not wait for wide queries, nor for queries over other IDs, whose ranges may be unavailable
-     * (P4).
+     * (I7).
      */
     public record Key(long clientId, boolean isCheap, IdInterval interval) {
         /** The counts of all clients share batches and passes. The replicas run other queries in turns per client. */

@@ -15,7 +15,7 @@ import java.util.function.Function;
 /**
  * Starts a query once this node has memory for its result. Only the event loop may call it.
  *
- * <p>No query may hold a lease while it waits for an unavailable range, or those of other ranges would wait behind it (P4). So a query first
+ * <p>No query may hold a lease while it waits for an unavailable range, or those of other ranges would wait behind it (I7). So a query first
  * <em>probes</em> the ranges without a lease: it fails there if it needs an unavailable one, and learns which of its tags it cannot check.
  * If a holder of a lease still meets an unavailable range, that range has just failed, and all queries that wait probe again.
  */

@@ -236,7 +236,7 @@ public record CheckedJob(Job job, List<Operand> operands, CheckedDays days, Cost
                 operands.size());
     }
 
-    /** The check gets half of the remaining time, so that ranges outside the interval cannot fail the query (P4). */
+    /** The check gets half of the remaining time, so that ranges outside the interval cannot fail the query (I7). */
     private static CompletableFuture<JobResult> checkOtherRanges(ReadContext context, Job check) {
         long maxTimeoutNanos = context.options().allowsUnknownTags() ? OPTIONAL_CHECK_TIMEOUT_NANOS : Long.MAX_VALUE;
         return context.withTimeout(Math.min(maxTimeoutNanos, (context.deadlineNanos() - context.getNanoTime()) / 2))

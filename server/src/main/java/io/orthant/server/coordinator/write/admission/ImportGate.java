@@ -11,7 +11,7 @@ import java.util.concurrent.TimeUnit;
 
 /**
  * Admits the batches of imports. They take too long for an {@link AdmissionQueue}, in which they would block their ranges for updates.
- * A batch is <em>stalled</em> once it has run for {@link #STALL_NANOS}. It then leaves the memory of writes to the batches of other ranges (P4), and
+ * A batch is <em>stalled</em> once it has run for {@link #STALL_NANOS}. It then leaves the memory of writes to the batches of other ranges (I7), and
  * further batches of the ranges that it waits for are refused. Only the event loop may call it.
  */
 final class ImportGate {
