@@ -160,7 +160,10 @@ final class WarmUp {
             batch.append(UpdateBatch.Kind.ADD, "s" + index, IdSet.of(ids));
         }
         for (int index = 0; index < VALUE_LIMITS.length; index++) {
-            long[] ids = random.longs(index < VALUE_LIMITS.length - 1 ? userCount / 16 : 1000, 0, userCount)
+            // The values of a full word take several vectors.
+            long[] ids = LongStream.concat(
+                            LongStream.range(0, Long.SIZE),
+                            random.longs(index < VALUE_LIMITS.length - 1 ? userCount / 16 : 500, 0, userCount))
                     .toArray();
             long[] values = random.longs(ids.length, 0, VALUE_LIMITS[index])
                     .map(value -> value * Decimals.ONE)

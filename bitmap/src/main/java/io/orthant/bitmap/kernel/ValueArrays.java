@@ -61,6 +61,10 @@ public final class ValueArrays {
         ADDRESS_SPACE.set(JAVA_LONG_UNALIGNED, (words & ADDRESS_MASK) + (long) index * Long.BYTES, word);
     }
 
+    static void intersectWord(long words, int index, long word) {
+        putWord(words, index, getWord(words, index) & word);
+    }
+
     /** Counts the members of a group below its bit {@code index}. It reads all words, since the end of a loop would be mispredicted. */
     public static int countBitsBefore(long group, int index) {
         int wordIndex = index >>> 6;
@@ -71,42 +75,16 @@ public final class ValueArrays {
         return count;
     }
 
-    /** Keeps those rows of the group {@code target} that are members, and whose value has a set bit in {@code bits} from {@code firstBit} on. */
-    public static void spreadBits(long target, long members, long bits, int firstBit) {
-        spreadBits(target, members, GROUP_WORDS, bits, firstBit);
-    }
-
     /** Keeps the n-th set bit of {@code words} if bit n of {@code bits} is set. */
     public static void selectBits(long words, int wordCount, long bits) {
-        spreadBits(words, words, wordCount, bits, 0);
-    }
-
-    private static void spreadBits(long target, long members, int wordCount, long bits, int firstBit) {
-        int position = firstBit;
+        int position = 0;
         for (int index = 0; index < wordCount; index++) {
-            long word = getWord(members, index);
-            long valueBits = getWord(bits, position >>> 6) >>> position
+            long word = getWord(words, index);
+            long selection = getWord(bits, position >>> 6) >>> position
                     | getWord(bits + Long.BYTES, position >>> 6) << 1 << ~position;
-            putWord(target, index, getWord(target, index) & Long.expand(valueBits, word));
+            putWord(words, index, Long.expand(selection, word));
             position += Long.bitCount(word);
         }
-    }
-
-    /** The inverse of {@link #spreadBits}: sets the bits of the values of the members in {@code source}. Later bits must be clear. */
-    public static void gatherBits(long source, long members, long bits, int firstBit) {
-        int position = firstBit;
-        long pendingBits = getWord(bits, position >>> 6);
-        for (int index = 0; index < GROUP_WORDS; index++) {
-            long word = getWord(members, index);
-            long valueBits = Long.compress(getWord(source, index), word);
-            pendingBits |= valueBits << position;
-            putWord(bits, position >>> 6, pendingBits);
-            int nextPosition = position + Long.bitCount(word);
-            long keptBits = (long) ((nextPosition >>> 6) - (position >>> 6)) - 1;
-            pendingBits = (pendingBits & keptBits) | valueBits >>> 1 >>> ~position;
-            position = nextPosition;
-        }
-        putWord(bits, position >>> 6, pendingBits);
     }
 
     /** Keeps the bits of the bitset {@code target} that {@code source} has too. */

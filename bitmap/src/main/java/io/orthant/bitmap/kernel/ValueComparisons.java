@@ -1,5 +1,6 @@
 package io.orthant.bitmap.kernel;
 
+import static io.orthant.bitmap.kernel.Bitsets.OFFSET_MASK;
 import static io.orthant.bitmap.kernel.Memory.ADDRESS_MASK;
 import static io.orthant.bitmap.kernel.Memory.ADDRESS_SPACE;
 import static io.orthant.bitmap.kernel.Memory.ORDER;
@@ -14,80 +15,129 @@ import jdk.incubator.vector.LongVector;
 import jdk.incubator.vector.ShortVector;
 import jdk.incubator.vector.VectorOperators;
 
-/** Compares {@link ValueArrays} with an interval. Each width has its own loop, since the JIT compiles vectors only of a constant species. */
+/**
+ * Compares the values of a {@link ValueTile} with an interval. It reads the members and their values in one pass, so that the computation
+ * overlaps with the cache misses. Each width has its own loop, since the JIT compiles vectors only of a constant species.
+ */
 public final class ValueComparisons {
     private ValueComparisons() {}
 
-    /** Writes whole words to {@code bits}: for each value whether it lies from {@code lowest} through {@code highest}, XOR {@code inversion}. Both bounds must fit the width. */
-    public static void compareValues(
-            long values, int width, int count, long lowest, long highest, long inversion, long bits) {
-        int wordCount = Math.ceilDiv(count, Long.SIZE);
+    /**
+     * Keeps those rows of the bitset {@code rows} that are members, and whose value lies from {@code lowest} through {@code highest}, or
+     * outside if {@code isNegated}. Both bounds must fit the width. With {@code highest == lowest - 1}, the interval has all values.
+     */
+    public static void filterRows(long rows, ValueTile tile, long lowest, long highest, boolean isNegated) {
         long span = highest - lowest;
-        switch (width) {
-            case Byte.BYTES -> compareBytes(values, wordCount, (byte) lowest, (byte) span, inversion, bits);
-            case Short.BYTES -> compareShorts(values, wordCount, (short) lowest, (short) span, inversion, bits);
-            case Integer.BYTES -> compareInts(values, wordCount, (int) lowest, (int) span, inversion, bits);
-            default -> compareLongs(values, wordCount, lowest, span, inversion, bits);
+        long inversion = isNegated ? -1L : 0;
+        switch (tile.width()) {
+            case Byte.BYTES -> filterBytes(rows, tile, (byte) lowest, (byte) span, inversion);
+            case Short.BYTES -> filterShorts(rows, tile, (short) lowest, (short) span, inversion);
+            case Integer.BYTES -> filterInts(rows, tile, (int) lowest, (int) span, inversion);
+            default -> filterLongs(rows, tile, lowest, span, inversion);
         }
     }
 
-    private static void compareBytes(long values, int wordCount, byte lowest, byte span, long inversion, long bits) {
-        for (int index = 0; index < wordCount; index++) {
-            long address = (values & ADDRESS_MASK) + (long) index * Long.SIZE;
-            long word = 0;
-            for (int lane = 0; lane < Long.SIZE; lane += BYTES.length()) {
-                word |= ByteVector.fromMemorySegment(BYTES, ADDRESS_SPACE, address + lane, ORDER)
-                                .sub(lowest)
-                                .compare(VectorOperators.ULE, span)
+    private static void filterBytes(long rows, ValueTile tile, byte lowest, byte span, long inversion) {
+        ByteVector lowests = ByteVector.broadcast(BYTES, lowest);
+        ByteVector spans = ByteVector.broadcast(BYTES, span);
+        long address = 0;
+        for (int index = 0; index < tile.wordCount(); index = (index + 1) & OFFSET_MASK) {
+            address = tile.locateWord(index, address);
+            long members = ValueArrays.getWord(tile.members(), index);
+            long bits = 0;
+            int lane = 0;
+            do {
+                bits |= ByteVector.fromMemorySegment(
+                                        BYTES,
+                                        ADDRESS_SPACE,
+                                        (address + (long) lane * Byte.BYTES) & ADDRESS_MASK,
+                                        ORDER)
+                                .sub(lowests)
+                                .compare(VectorOperators.ULE, spans)
                                 .toLong()
                         << lane;
-            }
-            ValueArrays.putWord(bits, index, word ^ inversion);
+                lane = (lane + BYTES.length()) & OFFSET_MASK;
+            } while (lane < Long.bitCount(members));
+            ValueArrays.intersectWord(rows, index, Long.expand(bits ^ inversion, members));
+            address += (long) Long.bitCount(members) * Byte.BYTES;
         }
     }
 
-    private static void compareShorts(long values, int wordCount, short lowest, short span, long inversion, long bits) {
-        for (int index = 0; index < wordCount; index++) {
-            long address = (values & ADDRESS_MASK) + (long) index * Long.SIZE * Short.BYTES;
-            long word = 0;
-            for (int lane = 0; lane < Long.SIZE; lane += SHORTS.length()) {
-                word |= ShortVector.fromMemorySegment(SHORTS, ADDRESS_SPACE, address + (long) lane * Short.BYTES, ORDER)
-                                .sub(lowest)
-                                .compare(VectorOperators.ULE, span)
+    private static void filterShorts(long rows, ValueTile tile, short lowest, short span, long inversion) {
+        ShortVector lowests = ShortVector.broadcast(SHORTS, lowest);
+        ShortVector spans = ShortVector.broadcast(SHORTS, span);
+        long address = 0;
+        for (int index = 0; index < tile.wordCount(); index = (index + 1) & OFFSET_MASK) {
+            address = tile.locateWord(index, address);
+            long members = ValueArrays.getWord(tile.members(), index);
+            long bits = 0;
+            int lane = 0;
+            do {
+                bits |= ShortVector.fromMemorySegment(
+                                        SHORTS,
+                                        ADDRESS_SPACE,
+                                        (address + (long) lane * Short.BYTES) & ADDRESS_MASK,
+                                        ORDER)
+                                .sub(lowests)
+                                .compare(VectorOperators.ULE, spans)
                                 .toLong()
                         << lane;
-            }
-            ValueArrays.putWord(bits, index, word ^ inversion);
+                lane = (lane + SHORTS.length()) & OFFSET_MASK;
+            } while (lane < Long.bitCount(members));
+            ValueArrays.intersectWord(rows, index, Long.expand(bits ^ inversion, members));
+            address += (long) Long.bitCount(members) * Short.BYTES;
         }
     }
 
-    private static void compareInts(long values, int wordCount, int lowest, int span, long inversion, long bits) {
-        for (int index = 0; index < wordCount; index++) {
-            long address = (values & ADDRESS_MASK) + (long) index * Long.SIZE * Integer.BYTES;
-            long word = 0;
-            for (int lane = 0; lane < Long.SIZE; lane += INTS.length()) {
-                word |= IntVector.fromMemorySegment(INTS, ADDRESS_SPACE, address + (long) lane * Integer.BYTES, ORDER)
-                                .sub(lowest)
-                                .compare(VectorOperators.ULE, span)
+    private static void filterInts(long rows, ValueTile tile, int lowest, int span, long inversion) {
+        IntVector lowests = IntVector.broadcast(INTS, lowest);
+        IntVector spans = IntVector.broadcast(INTS, span);
+        long address = 0;
+        for (int index = 0; index < tile.wordCount(); index = (index + 1) & OFFSET_MASK) {
+            address = tile.locateWord(index, address);
+            long members = ValueArrays.getWord(tile.members(), index);
+            long bits = 0;
+            int lane = 0;
+            do {
+                bits |= IntVector.fromMemorySegment(
+                                        INTS,
+                                        ADDRESS_SPACE,
+                                        (address + (long) lane * Integer.BYTES) & ADDRESS_MASK,
+                                        ORDER)
+                                .sub(lowests)
+                                .compare(VectorOperators.ULE, spans)
                                 .toLong()
                         << lane;
-            }
-            ValueArrays.putWord(bits, index, word ^ inversion);
+                lane = (lane + INTS.length()) & OFFSET_MASK;
+            } while (lane < Long.bitCount(members));
+            ValueArrays.intersectWord(rows, index, Long.expand(bits ^ inversion, members));
+            address += (long) Long.bitCount(members) * Integer.BYTES;
         }
     }
 
-    private static void compareLongs(long values, int wordCount, long lowest, long span, long inversion, long bits) {
-        for (int index = 0; index < wordCount; index++) {
-            long address = (values & ADDRESS_MASK) + (long) index * Long.SIZE * Long.BYTES;
-            long word = 0;
-            for (int lane = 0; lane < Long.SIZE; lane += LONGS.length()) {
-                word |= LongVector.fromMemorySegment(LONGS, ADDRESS_SPACE, address + (long) lane * Long.BYTES, ORDER)
-                                .sub(lowest)
-                                .compare(VectorOperators.ULE, span)
+    private static void filterLongs(long rows, ValueTile tile, long lowest, long span, long inversion) {
+        LongVector lowests = LongVector.broadcast(LONGS, lowest);
+        LongVector spans = LongVector.broadcast(LONGS, span);
+        long address = 0;
+        for (int index = 0; index < tile.wordCount(); index = (index + 1) & OFFSET_MASK) {
+            address = tile.locateWord(index, address);
+            long members = ValueArrays.getWord(tile.members(), index);
+            long bits = 0;
+            int lane = 0;
+            do {
+                bits |= LongVector.fromMemorySegment(
+                                        LONGS,
+                                        ADDRESS_SPACE,
+                                        (address + (long) lane * Long.BYTES) & ADDRESS_MASK,
+                                        ORDER)
+                                .sub(lowests)
+                                .compare(VectorOperators.ULE, spans)
                                 .toLong()
                         << lane;
-            }
-            ValueArrays.putWord(bits, index, word ^ inversion);
+                lane = (lane + LONGS.length()) & OFFSET_MASK;
+            } while (lane < Long.bitCount(members));
+            ValueArrays.intersectWord(rows, index, Long.expand(bits ^ inversion, members));
+            address += (long) Long.bitCount(members) * Long.BYTES;
         }
     }
 }

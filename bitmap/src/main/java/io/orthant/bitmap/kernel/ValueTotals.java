@@ -1,5 +1,6 @@
 package io.orthant.bitmap.kernel;
 
+import static io.orthant.bitmap.kernel.Bitsets.OFFSET_MASK;
 import static io.orthant.bitmap.kernel.Memory.ADDRESS_MASK;
 import static io.orthant.bitmap.kernel.Memory.ADDRESS_SPACE;
 import static io.orthant.bitmap.kernel.Memory.ORDER;
@@ -7,6 +8,11 @@ import static io.orthant.bitmap.kernel.ValueArrays.BYTES;
 import static io.orthant.bitmap.kernel.ValueArrays.INTS;
 import static io.orthant.bitmap.kernel.ValueArrays.LONGS;
 import static io.orthant.bitmap.kernel.ValueArrays.SHORTS;
+import static jdk.incubator.vector.VectorOperators.ADD;
+import static jdk.incubator.vector.VectorOperators.ASHR;
+import static jdk.incubator.vector.VectorOperators.LSHL;
+import static jdk.incubator.vector.VectorOperators.MAX;
+import static jdk.incubator.vector.VectorOperators.MIN;
 
 import java.math.BigInteger;
 import jdk.incubator.vector.ByteVector;
@@ -14,14 +20,14 @@ import jdk.incubator.vector.IntVector;
 import jdk.incubator.vector.LongVector;
 import jdk.incubator.vector.ShortVector;
 import jdk.incubator.vector.VectorMask;
-import jdk.incubator.vector.VectorOperators;
 
-/** Accumulates the count, sum, minimum and maximum of selected values in {@link ValueArrays}. Neighboring lanes are added in a lane of twice their width. */
+/**
+ * Accumulates the count, sum, minimum and maximum of selected values of a {@link ValueTile}, in one pass like {@link ValueComparisons}.
+ * Neighboring lanes are added in a lane of twice their width.
+ */
 public final class ValueTotals {
     /** A 16-bit lane may add up 256 bytes. */
-    private static final int SUMMED_BYTES = 256 * SHORTS.length();
-
-    final short[] laneSums = new short[SHORTS.length()];
+    private static final int SUMMED_BYTE_WORDS = 256 * SHORTS.length() / Long.SIZE;
 
     private long count;
     private long lowSum;
@@ -34,17 +40,17 @@ public final class ValueTotals {
         return BigInteger.valueOf(high).shiftLeft(Integer.SIZE).add(BigInteger.valueOf(low));
     }
 
-    /** Adds those of up to 65,536 values whose bit is set. The bits after {@code valueCount} in the last word must be clear. */
-    public void addValues(long values, int width, int valueCount, long bits) {
-        switch (width) {
+    /** Adds the values of the members in the bitset {@code rows}. */
+    public void addValues(long rows, ValueTile tile) {
+        switch (tile.width()) {
             case Byte.BYTES -> {
-                for (int index = 0; index < valueCount; index += SUMMED_BYTES) {
-                    addBytes(values + index, Math.min(SUMMED_BYTES, valueCount - index), bits + index / Byte.SIZE);
+                for (int index = 0; index < tile.wordCount(); index += SUMMED_BYTE_WORDS) {
+                    addBytes(rows, tile, index, Math.min(tile.wordCount(), index + SUMMED_BYTE_WORDS));
                 }
             }
-            case Short.BYTES -> addShorts(values, valueCount, bits);
-            case Integer.BYTES -> addInts(values, valueCount, bits);
-            default -> addLongs(values, valueCount, bits);
+            case Short.BYTES -> addShorts(rows, tile);
+            case Integer.BYTES -> addInts(rows, tile);
+            default -> addLongs(rows, tile);
         }
     }
 
@@ -64,113 +70,135 @@ public final class ValueTotals {
         return maximum;
     }
 
-    void addLaneSums() {
-        for (short sum : laneSums) {
-            lowSum += sum;
-        }
-    }
-
-    private void addBytes(long values, int valueCount, long bits) {
+    /** {@code fromWord} must start a group. */
+    private void addBytes(long rows, ValueTile tile, int fromWord, int toWord) {
         ByteVector minima = ByteVector.broadcast(BYTES, Byte.MAX_VALUE);
         ByteVector maxima = ByteVector.broadcast(BYTES, Byte.MIN_VALUE);
         ByteVector zeros = ByteVector.zero(BYTES);
         ShortVector sums = ShortVector.zero(SHORTS);
-        for (int index = 0; index < valueCount; index += BYTES.length()) {
-            VectorMask<Byte> mask = VectorMask.fromLong(BYTES, ValueArrays.getWord(bits, index >>> 6) >>> index);
-            ByteVector vector =
-                    ByteVector.fromMemorySegment(BYTES, ADDRESS_SPACE, (values & ADDRESS_MASK) + index, ORDER);
-            minima = minima.lanewise(VectorOperators.MIN, vector, mask);
-            maxima = maxima.lanewise(VectorOperators.MAX, vector, mask);
-            ShortVector pairs = zeros.blend(vector, mask).reinterpretAsShorts();
-            sums = sums.add(pairs.lanewise(VectorOperators.LSHL, Byte.SIZE)
-                    .lanewise(VectorOperators.ASHR, Byte.SIZE)
-                    .add(pairs.lanewise(VectorOperators.ASHR, Byte.SIZE)));
+        long selectedCount = 0;
+        long address = 0;
+        for (int index = fromWord; index < toWord; index = (index + 1) & OFFSET_MASK) {
+            address = tile.locateWord(index, address);
+            long members = ValueArrays.getWord(tile.members(), index);
+            long bits = Long.compress(ValueArrays.getWord(rows, index), members);
+            int lane = 0;
+            do {
+                VectorMask<Byte> mask = VectorMask.fromLong(BYTES, bits >>> lane);
+                ByteVector vector = ByteVector.fromMemorySegment(
+                        BYTES, ADDRESS_SPACE, (address + (long) lane * Byte.BYTES) & ADDRESS_MASK, ORDER);
+                minima = minima.lanewise(MIN, vector, mask);
+                maxima = maxima.lanewise(MAX, vector, mask);
+                ShortVector pairs = zeros.blend(vector, mask).reinterpretAsShorts();
+                sums = sums.add(pairs.lanewise(LSHL, Byte.SIZE)
+                        .lanewise(ASHR, Byte.SIZE)
+                        .add(pairs.lanewise(ASHR, Byte.SIZE)));
+                lane = (lane + BYTES.length()) & OFFSET_MASK;
+            } while (lane < Long.bitCount(members));
+            selectedCount += Long.bitCount(bits);
+            address += (long) Long.bitCount(members) * Byte.BYTES;
         }
-        sums.intoArray(laneSums, 0);
-        addLaneSums();
-        addExtremes(
-                countBits(bits, valueCount),
-                minima.reduceLanes(VectorOperators.MIN),
-                maxima.reduceLanes(VectorOperators.MAX));
+        IntVector sumPairs = sums.reinterpretAsInts();
+        lowSum += sumPairs.lanewise(LSHL, Short.SIZE)
+                .lanewise(ASHR, Short.SIZE)
+                .add(sumPairs.lanewise(ASHR, Short.SIZE))
+                .reduceLanes(ADD);
+        addExtremes(selectedCount, minima.reduceLanes(MIN), maxima.reduceLanes(MAX));
     }
 
-    private void addShorts(long values, int valueCount, long bits) {
+    private void addShorts(long rows, ValueTile tile) {
         ShortVector minima = ShortVector.broadcast(SHORTS, Short.MAX_VALUE);
         ShortVector maxima = ShortVector.broadcast(SHORTS, Short.MIN_VALUE);
         ShortVector zeros = ShortVector.zero(SHORTS);
         IntVector sums = IntVector.zero(INTS);
-        for (int index = 0; index < valueCount; index += SHORTS.length()) {
-            VectorMask<Short> mask = VectorMask.fromLong(SHORTS, ValueArrays.getWord(bits, index >>> 6) >>> index);
-            ShortVector vector = ShortVector.fromMemorySegment(
-                    SHORTS, ADDRESS_SPACE, (values & ADDRESS_MASK) + (long) index * Short.BYTES, ORDER);
-            minima = minima.lanewise(VectorOperators.MIN, vector, mask);
-            maxima = maxima.lanewise(VectorOperators.MAX, vector, mask);
-            IntVector pairs = zeros.blend(vector, mask).reinterpretAsInts();
-            sums = sums.add(pairs.lanewise(VectorOperators.LSHL, Short.SIZE)
-                    .lanewise(VectorOperators.ASHR, Short.SIZE)
-                    .add(pairs.lanewise(VectorOperators.ASHR, Short.SIZE)));
+        long selectedCount = 0;
+        long address = 0;
+        for (int index = 0; index < tile.wordCount(); index = (index + 1) & OFFSET_MASK) {
+            address = tile.locateWord(index, address);
+            long members = ValueArrays.getWord(tile.members(), index);
+            long bits = Long.compress(ValueArrays.getWord(rows, index), members);
+            int lane = 0;
+            do {
+                VectorMask<Short> mask = VectorMask.fromLong(SHORTS, bits >>> lane);
+                ShortVector vector = ShortVector.fromMemorySegment(
+                        SHORTS, ADDRESS_SPACE, (address + (long) lane * Short.BYTES) & ADDRESS_MASK, ORDER);
+                minima = minima.lanewise(MIN, vector, mask);
+                maxima = maxima.lanewise(MAX, vector, mask);
+                IntVector pairs = zeros.blend(vector, mask).reinterpretAsInts();
+                sums = sums.add(pairs.lanewise(LSHL, Short.SIZE)
+                        .lanewise(ASHR, Short.SIZE)
+                        .add(pairs.lanewise(ASHR, Short.SIZE)));
+                lane = (lane + SHORTS.length()) & OFFSET_MASK;
+            } while (lane < Long.bitCount(members));
+            selectedCount += Long.bitCount(bits);
+            address += (long) Long.bitCount(members) * Short.BYTES;
         }
-        lowSum += sums.reduceLanes(VectorOperators.ADD);
-        addExtremes(
-                countBits(bits, valueCount),
-                minima.reduceLanes(VectorOperators.MIN),
-                maxima.reduceLanes(VectorOperators.MAX));
+        lowSum += sums.reduceLanes(ADD);
+        addExtremes(selectedCount, minima.reduceLanes(MIN), maxima.reduceLanes(MAX));
     }
 
-    private void addInts(long values, int valueCount, long bits) {
+    private void addInts(long rows, ValueTile tile) {
         IntVector minima = IntVector.broadcast(INTS, Integer.MAX_VALUE);
         IntVector maxima = IntVector.broadcast(INTS, Integer.MIN_VALUE);
         IntVector zeros = IntVector.zero(INTS);
         LongVector sums = LongVector.zero(LONGS);
-        for (int index = 0; index < valueCount; index += INTS.length()) {
-            VectorMask<Integer> mask = VectorMask.fromLong(INTS, ValueArrays.getWord(bits, index >>> 6) >>> index);
-            IntVector vector = IntVector.fromMemorySegment(
-                    INTS, ADDRESS_SPACE, (values & ADDRESS_MASK) + (long) index * Integer.BYTES, ORDER);
-            minima = minima.lanewise(VectorOperators.MIN, vector, mask);
-            maxima = maxima.lanewise(VectorOperators.MAX, vector, mask);
-            LongVector pairs = zeros.blend(vector, mask).reinterpretAsLongs();
-            sums = sums.add(pairs.lanewise(VectorOperators.LSHL, Integer.SIZE)
-                    .lanewise(VectorOperators.ASHR, Integer.SIZE)
-                    .add(pairs.lanewise(VectorOperators.ASHR, Integer.SIZE)));
+        long selectedCount = 0;
+        long address = 0;
+        for (int index = 0; index < tile.wordCount(); index = (index + 1) & OFFSET_MASK) {
+            address = tile.locateWord(index, address);
+            long members = ValueArrays.getWord(tile.members(), index);
+            long bits = Long.compress(ValueArrays.getWord(rows, index), members);
+            int lane = 0;
+            do {
+                VectorMask<Integer> mask = VectorMask.fromLong(INTS, bits >>> lane);
+                IntVector vector = IntVector.fromMemorySegment(
+                        INTS, ADDRESS_SPACE, (address + (long) lane * Integer.BYTES) & ADDRESS_MASK, ORDER);
+                minima = minima.lanewise(MIN, vector, mask);
+                maxima = maxima.lanewise(MAX, vector, mask);
+                LongVector pairs = zeros.blend(vector, mask).reinterpretAsLongs();
+                sums = sums.add(pairs.lanewise(LSHL, Integer.SIZE)
+                        .lanewise(ASHR, Integer.SIZE)
+                        .add(pairs.lanewise(ASHR, Integer.SIZE)));
+                lane = (lane + INTS.length()) & OFFSET_MASK;
+            } while (lane < Long.bitCount(members));
+            selectedCount += Long.bitCount(bits);
+            address += (long) Long.bitCount(members) * Integer.BYTES;
         }
-        lowSum += sums.reduceLanes(VectorOperators.ADD);
-        addExtremes(
-                countBits(bits, valueCount),
-                minima.reduceLanes(VectorOperators.MIN),
-                maxima.reduceLanes(VectorOperators.MAX));
+        lowSum += sums.reduceLanes(ADD);
+        addExtremes(selectedCount, minima.reduceLanes(MIN), maxima.reduceLanes(MAX));
     }
 
-    private void addLongs(long values, int valueCount, long bits) {
+    private void addLongs(long rows, ValueTile tile) {
         LongVector minima = LongVector.broadcast(LONGS, Long.MAX_VALUE);
         LongVector maxima = LongVector.broadcast(LONGS, Long.MIN_VALUE);
         LongVector lowSums = LongVector.zero(LONGS);
         LongVector highSums = lowSums;
-        for (int index = 0; index < valueCount; index += LONGS.length()) {
-            VectorMask<Long> mask = VectorMask.fromLong(LONGS, ValueArrays.getWord(bits, index >>> 6) >>> index);
-            LongVector vector = LongVector.fromMemorySegment(
-                    LONGS, ADDRESS_SPACE, (values & ADDRESS_MASK) + (long) index * Long.BYTES, ORDER);
-            minima = minima.lanewise(VectorOperators.MIN, vector, mask);
-            maxima = maxima.lanewise(VectorOperators.MAX, vector, mask);
-            lowSums = lowSums.add(vector.and(0xFFFF_FFFFL), mask);
-            highSums = highSums.add(vector.lanewise(VectorOperators.ASHR, Integer.SIZE), mask);
+        long selectedCount = 0;
+        long address = 0;
+        for (int index = 0; index < tile.wordCount(); index = (index + 1) & OFFSET_MASK) {
+            address = tile.locateWord(index, address);
+            long members = ValueArrays.getWord(tile.members(), index);
+            long bits = Long.compress(ValueArrays.getWord(rows, index), members);
+            int lane = 0;
+            do {
+                VectorMask<Long> mask = VectorMask.fromLong(LONGS, bits >>> lane);
+                LongVector vector = LongVector.fromMemorySegment(
+                        LONGS, ADDRESS_SPACE, (address + (long) lane * Long.BYTES) & ADDRESS_MASK, ORDER);
+                minima = minima.lanewise(MIN, vector, mask);
+                maxima = maxima.lanewise(MAX, vector, mask);
+                lowSums = lowSums.add(vector.and(0xFFFF_FFFFL), mask);
+                highSums = highSums.add(vector.lanewise(ASHR, Integer.SIZE), mask);
+                lane = (lane + LONGS.length()) & OFFSET_MASK;
+            } while (lane < Long.bitCount(members));
+            selectedCount += Long.bitCount(bits);
+            address += (long) Long.bitCount(members) * Long.BYTES;
         }
-        lowSum += lowSums.reduceLanes(VectorOperators.ADD);
-        highSum += highSums.reduceLanes(VectorOperators.ADD);
-        addExtremes(
-                countBits(bits, valueCount),
-                minima.reduceLanes(VectorOperators.MIN),
-                maxima.reduceLanes(VectorOperators.MAX));
+        lowSum += lowSums.reduceLanes(ADD);
+        highSum += highSums.reduceLanes(ADD);
+        addExtremes(selectedCount, minima.reduceLanes(MIN), maxima.reduceLanes(MAX));
     }
 
-    private static long countBits(long bits, int bitCount) {
-        long count = 0;
-        for (int index = 0; index < Math.ceilDiv(bitCount, Long.SIZE); index++) {
-            count += Long.bitCount(ValueArrays.getWord(bits, index));
-        }
-        return count;
-    }
-
-    void addExtremes(long selectedCount, long lowest, long highest) {
+    private void addExtremes(long selectedCount, long lowest, long highest) {
         if (selectedCount > 0) {
             count += selectedCount;
             minimum = Math.min(minimum, lowest);

@@ -1,32 +1,32 @@
 package io.orthant.bitmap.values;
 
 import io.orthant.bitmap.kernel.ValueComparisons;
+import io.orthant.bitmap.kernel.ValueTile;
 import io.orthant.bitmap.kernel.ValueTotals;
-import io.orthant.bitmap.memory.Native;
 import java.math.BigDecimal;
 
 /** Connects predicates and totals with the kernels. */
 final class Scans {
     private Scans() {}
 
-    /** Writes one bit per value to {@code bits}, in whole words. */
-    static void compareValues(long values, int width, int count, ValuePredicate predicate, long bits) {
-        long inversion = predicate.isNegated() ? -1L : 0;
+    /** Keeps those rows of {@code rows} that are members of {@code tile}, and whose value satisfies {@code predicate}. */
+    static void filterRows(long rows, ValueTile tile, ValuePredicate predicate) {
         if (predicate.isEmpty()) {
-            Native.fill(bits, (long) Math.ceilDiv(count, Long.SIZE) * Long.BYTES, (int) inversion);
-            return;
+            ValueComparisons.filterRows(rows, tile, 0, -1, !predicate.isNegated());
+        } else {
+            ValueComparisons.filterRows(
+                    rows,
+                    tile,
+                    predicate.lowest().longValue(),
+                    predicate.highest().longValue(),
+                    predicate.isNegated());
         }
-        ValueComparisons.compareValues(
-                values,
-                width,
-                count,
-                predicate.lowest().longValue(),
-                predicate.highest().longValue(),
-                inversion,
-                bits);
     }
 
-    static Totals convertTotals(ValueTotals totals, int scale) {
+    /** Returns the totals of the members of {@code tile} in {@code rows}, whose units have {@code scale} places. */
+    static Totals computeTotals(long rows, ValueTile tile, int scale) {
+        ValueTotals totals = new ValueTotals();
+        totals.addValues(rows, tile);
         if (totals.getCount() == 0) {
             return Totals.EMPTY;
         }

@@ -7,6 +7,7 @@ import io.orthant.bitmap.kernel.Bitsets;
 import io.orthant.bitmap.kernel.Memory;
 import io.orthant.bitmap.kernel.ValueAdditions;
 import io.orthant.bitmap.kernel.ValueArrays;
+import io.orthant.bitmap.kernel.ValueTile;
 import io.orthant.bitmap.kernel.ValueTotals;
 import io.orthant.bitmap.values.ValueBlock.Layout;
 import java.math.BigDecimal;
@@ -26,7 +27,6 @@ public final class TileSums implements TileValues {
     private final BigInteger magnitude;
     private final int width;
     private final long sums;
-    private final long bits;
 
     /**
      * @param formats one for each addend
@@ -42,8 +42,7 @@ public final class TileSums implements TileValues {
         width = bound.bitLength() < Integer.SIZE
                 ? Integer.BYTES
                 : bound.bitLength() < Long.SIZE ? Long.BYTES : SPLIT_WIDTH;
-        sums = allocator.applyAsLong((long) Bitsets.BITS * width + Bitsets.BYTES);
-        bits = sums + (long) Bitsets.BITS * width;
+        sums = allocator.applyAsLong((long) Bitsets.BITS * width);
     }
 
     /** Returns whether a tile of a bitset is added with vectors, in a time that does not depend on its members. */
@@ -108,8 +107,7 @@ public final class TileSums implements TileValues {
     @Override
     public void filterRows(long bitset, ValuePredicate predicate) {
         if (width != SPLIT_WIDTH) {
-            Scans.compareValues(sums, width, Bitsets.BITS, predicate, bits);
-            ValueArrays.intersectBits(bitset, bits);
+            Scans.filterRows(bitset, ValueTile.ofArray(sums, width, Bitsets.BITS), predicate);
             return;
         }
         for (int row = findNextRow(bitset, 0); row < Bitsets.BITS; row = findNextRow(bitset, row + 1)) {
@@ -122,9 +120,7 @@ public final class TileSums implements TileValues {
     @Override
     public Totals computeTotals(long bitset) {
         if (width != SPLIT_WIDTH) {
-            ValueTotals totals = new ValueTotals();
-            totals.addValues(sums, width, Bitsets.BITS, bitset);
-            return Scans.convertTotals(totals, scale);
+            return Scans.computeTotals(bitset, ValueTile.ofArray(sums, width, Bitsets.BITS), scale);
         }
         Totals totals = Totals.EMPTY;
         for (int row = findNextRow(bitset, 0); row < Bitsets.BITS; row = findNextRow(bitset, row + 1)) {
