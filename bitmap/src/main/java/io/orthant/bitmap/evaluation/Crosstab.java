@@ -36,8 +36,12 @@ public final class Crosstab implements PassRunner.Consumer {
 
     private final int[] selectedTiles = new int[Bitsets.MAX_SPAN_TILES];
 
-    /** Likewise for the last dimension that is crossed, in which a row's label is often faster to look up. */
-    private final @Nullable LabelIndex[] labelIndexes = new LabelIndex[Bitsets.MAX_SPAN_TILES];
+    /** For the last dimension that is crossed, in which a row's label is often faster to look up. Null if it never is. */
+    private @Nullable LabelIndex labelIndex;
+
+    // The current span.
+    private int fromTile;
+    private int toTile;
 
     /** The result of each plan in the current span, which is a tag's own bitset or the plan's block. */
     private final long[] results;
@@ -110,11 +114,28 @@ public final class Crosstab implements PassRunner.Consumer {
         Arrays.setAll(blocks, _ -> pass.workspace.allocateBitsets(Math.min(pass.spanTiles, pass.getTileCount())));
         intersections = pass.workspace.allocateBitsets(dimensions.size());
         rowList = pass.workspace.allocateRows(Bitsets.BITS);
+        Dimension crossed = getLastCrossedDimension();
+        if (readers.isEmpty() && Costs.VALUE_TILE < crossed.size * Costs.SHARED_TILE) {
+            labelIndex = new LabelIndex(
+                    pass.workspace,
+                    Math.min(pass.spanTiles, pass.getTileCount()),
+                    crossed.size,
+                    cells.counts.length / crossed.size);
+        }
     }
 
     @Override
-    public int consumeTiles(int planIndex, IntersectionNode root, int fromTile) {
-        int toTile = root.pass.getSpanEnd(fromTile);
+    public void endScan() {
+        Dimension crossed = getLastCrossedDimension();
+        for (int cell = 0; labelIndex != null && cell < cells.counts.length; cell++) {
+            cells.counts[cell] += labelIndex.getCount(getOtherCell(cell), cell / crossed.stride % crossed.size);
+        }
+    }
+
+    @Override
+    public int consumeTiles(int planIndex, IntersectionNode root, int firstTile) {
+        fromTile = firstTile;
+        toTile = root.pass.getSpanEnd(fromTile);
         Dimension largest = dimensions.getLast();
         int cellIndex = (planIndex - largest.firstPlanIndex) * largest.stride;
         Operand tag = root.findOnlyOperand();
@@ -129,7 +150,7 @@ public final class Crosstab implements PassRunner.Consumer {
         if (tag != null
                 && planIndex >= largest.firstPlanIndex
                 && tag.encoding == TagView.LIST
-                && tryCountingList(root.workspace, tag, cellIndex, fromTile, toTile)) {
+                && tryCountingList(root.workspace, tag, cellIndex)) {
             return toTile;
         }
         int resultIndex = Math.min(planIndex, results.length - 1);
@@ -139,36 +160,30 @@ public final class Crosstab implements PassRunner.Consumer {
         for (int tile = fromTile; planIndex >= largest.firstPlanIndex && tile < toTile; tile++) {
             long offset = (long) (tile - fromTile) * Bitsets.BYTES;
             ValueArrays.intersectBits(result + offset, results[0] + offset);
-            crossRows(root.workspace, result + offset, 0, cellIndex, tile, tile - fromTile);
+            crossRows(root.workspace, result + offset, 0, cellIndex, tile);
         }
         return toTile;
     }
 
     /** Looks up the labels of the list's members in the audience, without a bitset of the list. Returns false if it has counted nothing. */
-    private boolean tryCountingList(Workspace workspace, Operand list, int cellIndex, int fromTile, int toTile) {
-        Dimension dimension = dimensions.getFirst();
-        int endTile = Math.min(toTile, list.tileCount);
-        boolean isUsable =
-                dimensions.size() == 2 && readers.isEmpty() && Costs.VALUE_TILE < dimension.size * Costs.SHARED_TILE;
-        for (int tile = fromTile; tile < endTile && isUsable; tile++) {
-            isUsable = provideIndex(workspace, dimension, tile, tile - fromTile).isUsable();
-        }
-        if (!isUsable) {
+    private boolean tryCountingList(Workspace workspace, Operand list, int cellIndex) {
+        LabelIndex labels = dimensions.size() == 2 ? findUsableIndex() : null;
+        if (labels == null) {
             return false;
         }
         list.requestValues(workspace.prefetcher, fromTile, toTile);
         workspace.prefetcher.loadExtents();
-        for (int tile = fromTile; tile < endTile; tile++) {
+        for (int tile = fromTile; tile < Math.min(toTile, list.tileCount); tile++) {
             int count = list.filterValues(rowList, tile, results[0] + (long) (tile - fromTile) * Bitsets.BYTES);
-            provideIndex(workspace, dimension, tile, tile - fromTile)
-                    .addValueCounts(rowList, count, cells.counts, cellIndex, dimension.stride);
+            labels.addValues(getOtherCell(cellIndex), tile, rowList, count);
         }
         workspace.cost += Costs.TURN + list.countElements(fromTile, toTile) * Costs.VALUE;
         return true;
     }
 
     /** Adds the bitset {@code rows} of {@code tile} to the cells that vary the dimensions from {@code depth} on. */
-    private void crossRows(Workspace workspace, long rows, int depth, int cellIndex, int tile, int spanIndex) {
+    private void crossRows(Workspace workspace, long rows, int depth, int cellIndex, int tile) {
+        int spanIndex = tile - fromTile;
         workspace.cost += Costs.SCRATCH_TILE;
         int rowCount = Bitsets.count(rows);
         if (rowCount == 0) {
@@ -190,10 +205,10 @@ public final class Crosstab implements PassRunner.Consumer {
         boolean countsCells = depth == dimensions.size() - 2 && readers.isEmpty();
         long indexCost = Costs.VALUE_TILE + rowCount * Costs.SET_BIT;
         if (countsCells && indexCost < dimension.size * Costs.SHARED_TILE) {
-            LabelIndex labels = provideIndex(workspace, dimension, tile, spanIndex);
-            if (labels.isUsable()) {
+            LabelIndex labels = findUsableIndex();
+            if (labels != null) {
                 workspace.cost += indexCost;
-                labels.addCounts(rows, rowList, cells.counts, cellIndex, dimension.stride);
+                labels.addRows(getOtherCell(cellIndex), tile, rows, rowList);
                 return;
             }
         }
@@ -207,26 +222,26 @@ public final class Crosstab implements PassRunner.Consumer {
             } else {
                 Native.copy(intersection, rows, Bitsets.BYTES);
                 ValueArrays.intersectBits(intersection, members);
-                crossRows(workspace, intersection, depth + 1, nextCellIndex, tile, spanIndex);
+                crossRows(workspace, intersection, depth + 1, nextCellIndex, tile);
             }
         }
     }
 
-    private LabelIndex provideIndex(Workspace workspace, Dimension dimension, int tile, int spanIndex) {
-        LabelIndex labels = labelIndexes[spanIndex];
-        if (labels == null) {
-            workspace.reserveBytes(LabelIndex.BYTES);
-            labels = new LabelIndex(dimension.size);
-            labelIndexes[spanIndex] = labels;
-        }
-        if (labels.startTile(tile)) {
-            long offset = (long) spanIndex * Bitsets.BYTES;
-            for (int label = 0; label < dimension.size && labels.isUsable(); label++) {
-                long members = results[dimension.firstPlanIndex + label] + offset;
-                labels.addLabel(label, members, results[0] + offset, rowList);
-                workspace.cost += Costs.RESULT_TILE;
-            }
-        }
-        return labels;
+    private Dimension getLastCrossedDimension() {
+        return dimensions.get(dimensions.size() - 2);
+    }
+
+    /** Returns the index that a cell would have without the last crossed dimension. */
+    private int getOtherCell(int cellIndex) {
+        Dimension crossed = getLastCrossedDimension();
+        return cellIndex / (crossed.stride * crossed.size) * crossed.stride + cellIndex % crossed.stride;
+    }
+
+    /** Returns the index of the current span, or null if it cannot have one. */
+    private @Nullable LabelIndex findUsableIndex() {
+        int firstPlanIndex = getLastCrossedDimension().firstPlanIndex;
+        return labelIndex != null && labelIndex.tryIndexSpan(fromTile, toTile, results[0], results, firstPlanIndex)
+                ? labelIndex
+                : null;
     }
 }

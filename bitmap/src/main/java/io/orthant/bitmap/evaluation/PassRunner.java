@@ -23,6 +23,9 @@ final class PassRunner implements Operation {
         /** Precedes the spans of a pass, and may take scratch memory for them. */
         default void beginScan(Pass pass) {}
 
+        /** Follows the last span, before the scratch memory is released. */
+        default void endScan() {}
+
         /** Evaluates a plan on at least the span at {@code fromTile}, and returns the end of the tiles that it has covered. */
         int consumeTiles(int planIndex, IntersectionNode root, int fromTile);
     }
@@ -148,6 +151,7 @@ final class PassRunner implements Operation {
             }
         }
         if (spanTile >= pass.toTile) {
+            consumer.endScan();
             workspace.releaseTo(groupMark);
             storing = binder.startStoring();
             state = State.STORING;

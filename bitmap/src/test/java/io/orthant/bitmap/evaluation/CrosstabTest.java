@@ -15,36 +15,50 @@ import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.MethodSource;
 
 class CrosstabTest {
     /** More than a span, and no multiple of it. */
     private static final int USER_COUNT = 5 * IdSet.CHUNK_SIZE - 1_000;
 
-    private static final List<Integer> SIZES = List.of(12, 100);
-
     private final SplittableRandom random = new SplittableRandom(1);
 
-    /** The labels are bitsets and lists of all lengths. An overlap in one tile makes the index of labels unusable there. */
+    /** The sizes cover partial and whole blocks of an index of labels, a second part, and each position of the indexed dimension. */
+    static Stream<Arguments> listCases() {
+        return Stream.of(
+                        List.of(12, 100),
+                        List.of(70, 64),
+                        List.of(248, 249),
+                        List.of(300, 270),
+                        List.of(9, 3, 20),
+                        List.of(2, 16, 30),
+                        List.of(40, 4, 7))
+                .flatMap(sizes -> Stream.of(Arguments.of(sizes, false), Arguments.of(sizes, true)));
+    }
+
+    /** The labels are bitsets and lists of all lengths. An overlap in the audience makes the index of labels unusable in its span. */
     @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void countsEachPairOfLabelsInTheAudience(boolean hasOverlap) {
+    @MethodSource("listCases")
+    void countsEachCombinationOfLabelsInTheAudience(List<Integer> sizes, boolean hasOverlaps) {
         BitSet audience = new BitSet();
         random.ints(USER_COUNT / 5, 0, USER_COUNT).forEach(audience::set);
+        List<List<BitSet>> dimensions = sizes.stream().map(this::drawLabels).toList();
+        for (List<BitSet> labels : dimensions) {
+            labels.get(1).clear(IdSet.CHUNK_SIZE, USER_COUNT);
+            labels.getLast().clear(IdSet.CHUNK_SIZE, USER_COUNT);
+            if (hasOverlaps) {
+                labels.getFirst().set(audience.nextClearBit(0));
+                labels.getLast().set(audience.nextClearBit(0));
+                labels.getFirst().set(3 * IdSet.CHUNK_SIZE, 3 * IdSet.CHUNK_SIZE + 500);
+                int row = audience.previousSetBit(USER_COUNT);
+                labels.get(random.nextInt(labels.size())).set(row);
+            }
+        }
+        long[] expected = new long[sizes.stream().reduce(1, Math::multiplyExact)];
+        audience.stream().forEach(user -> addUser(expected, user, dimensions, 0));
         List<BitSet> tags = new ArrayList<>(List.of(audience));
-        SIZES.forEach(size -> tags.addAll(drawLabels(size)));
-        tags.get(2).clear(IdSet.CHUNK_SIZE, USER_COUNT);
-        tags.getLast().clear(IdSet.CHUNK_SIZE, USER_COUNT);
-        if (hasOverlap) {
-            tags.get(1).set(3 * IdSet.CHUNK_SIZE, 3 * IdSet.CHUNK_SIZE + 500);
-        }
-        long[] expected = new long[SIZES.getFirst() * SIZES.getLast()];
-        for (int cell = 0; cell < expected.length; cell++) {
-            BitSet users = (BitSet) audience.clone();
-            users.and(tags.get(1 + cell / SIZES.getLast()));
-            users.and(tags.get(1 + SIZES.getFirst() + cell % SIZES.getLast()));
-            expected[cell] = users.cardinality();
-        }
+        dimensions.forEach(tags::addAll);
         UpdateBatch.Builder batch = new UpdateBatch.Builder();
         List<Plan> plans = new ArrayList<>();
         for (BitSet tag : tags) {
@@ -60,10 +74,23 @@ class CrosstabTest {
             RangeStore store = RangeStore.create(heap, IdInterval.ALL);
             store.apply(batch.build());
 
-            assertThat(Crosstab.startCells(plans, SIZES, null, store.getVersion(), IdInterval.ALL)
+            assertThat(Crosstab.startCells(plans, sizes, null, store.getVersion(), IdInterval.ALL)
                             .finish()
                             .counts())
                     .isEqualTo(expected);
+        }
+    }
+
+    private static void addUser(long[] counts, int user, List<List<BitSet>> dimensions, int outerCell) {
+        if (dimensions.isEmpty()) {
+            counts[outerCell]++;
+            return;
+        }
+        List<BitSet> labels = dimensions.getFirst();
+        for (int label = 0; label < labels.size(); label++) {
+            if (labels.get(label).get(user)) {
+                addUser(counts, user, dimensions.subList(1, dimensions.size()), outerCell * labels.size() + label);
+            }
         }
     }
 
