@@ -33,6 +33,16 @@ CPU time is that of the bulk workers, polled from `schedstat`.
 | A listing of 10 tags | 504 after 5 s | 20, 18 and 16 ms |
 | `ALL` | 5 ms | 10, 9 and 6 ms |
 
+## Tag ranges after the shared dictionary
+
+With one dictionary per node, a pattern or tag range was resolved in one call, and charged only for the names that it selected. So a slice grew with the node's names, and
+`TagRangeSlicingTest` had been relaxed to match. Names that lie between the bounds but lack their form cost nothing at all: ten operands over 20,000 of them ran in one slice.
+
+`SelectionScan` now tests 1,024 names per step, and each tested name is charged. The test has its first bounds again: over 20 slices for ten operands, where the single call gave 6.
+An estimate cannot pause, so it samples 16 candidates of a longer scan. A cached result takes no step. The time of a slice was not measured.
+
+These still resolve in one call, unless the result is cached: a comparison or sum over a tag range, the plan of a repeated count, and `explain`. So does the sorting of new names, once per name.
+
 ## Not built
 
 - One pool for all work. Cheap counts and wide queries have a scheduler each, on their existing pools. With one queue, saturating cheap

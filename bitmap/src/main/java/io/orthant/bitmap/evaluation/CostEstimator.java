@@ -1,6 +1,7 @@
 package io.orthant.bitmap.evaluation;
 
 import io.orthant.bitmap.expression.Expression;
+import io.orthant.bitmap.names.SelectionScan;
 import io.orthant.bitmap.names.TagDictionary;
 import io.orthant.bitmap.names.TagSelection;
 import io.orthant.bitmap.storage.RangeVersion;
@@ -65,7 +66,21 @@ record CostEstimator(RangeVersion version) {
     }
 
     private long estimateMatches(Expression.TagMatcher matcher) {
-        TagSelection selection = version.getTagDictionary().selectTags(matcher);
+        SelectionScan scan = version.getTagDictionary().startScan(matcher);
+        return scan.isSingleStep() ? estimateSelection(scan.finish()) : estimateCandidates(scan);
+    }
+
+    /** An estimate cannot pause, so it leaves a long {@code scan} to the evaluation. */
+    private long estimateCandidates(SelectionScan scan) {
+        long cost = 0;
+        for (long sample = 0; sample < MAX_SAMPLED_TAGS; sample++) {
+            int index = (int) (scan.getCandidateCount() * sample / MAX_SAMPLED_TAGS);
+            cost += Costs.TESTED_NAME + estimateTag(scan.findMatch(index));
+        }
+        return Costs.NAME_SEARCH + cost * scan.getCandidateCount() / MAX_SAMPLED_TAGS;
+    }
+
+    private long estimateSelection(TagSelection selection) {
         int sampleCount = Math.min(selection.getTagCount(), MAX_SAMPLED_TAGS);
         long cost = 0;
         for (int sample = 0; sample < sampleCount; sample++) {

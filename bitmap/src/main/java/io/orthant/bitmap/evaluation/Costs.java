@@ -19,7 +19,10 @@ final class Costs {
     /** Finding the tags of a pattern or a tag range. */
     static final long NAME_SEARCH = 200;
 
-    /** Per tag that it selects in the node. The result is usually cached, but a slice must also end if it is not. */
+    /** Per name that it tests, unless the result is cached. */
+    static final long TESTED_NAME = 100;
+
+    /** Per tag that it selects in the node, also if the result is cached. */
     static final long SELECTED_NAME = 50;
 
     /** Reading and decoding a cold tag's record. */

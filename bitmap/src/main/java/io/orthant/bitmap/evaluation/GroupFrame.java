@@ -1,6 +1,7 @@
 package io.orthant.bitmap.evaluation;
 
 import io.orthant.bitmap.expression.Expression;
+import io.orthant.bitmap.names.SelectionScan;
 import io.orthant.bitmap.names.TagDictionary;
 import io.orthant.bitmap.names.TagSelection;
 import io.orthant.bitmap.storage.TagKey;
@@ -206,7 +207,18 @@ final class GroupFrame extends Binder.Frame {
     }
 
     private TagIterator iterateMatches(Expression.TagMatcher matcher) {
-        TagSelection selection = pass.workspace.selectTags(pass.version, matcher);
+        return iterateScan(matcher, pass.version.getTagDictionary().startScan(matcher));
+    }
+
+    /** Runs one step of {@code scan}. While that is unfinished, the iterator lists no tag, and replaces itself in each call. */
+    private TagIterator iterateScan(Expression.TagMatcher matcher, SelectionScan scan) {
+        TagSelection selection = pass.workspace.advanceScan(scan);
+        if (selection == null) {
+            return _ -> {
+                tags = iterateScan(matcher, scan);
+                return 0;
+            };
+        }
         return storedSets != null && TagBlocks.isStorable(selection.getTagCount())
                 ? coverTags(storedSets, storedSets.provideBlocks(matcher, selection))
                 : new SelectedTags(pass.workspace, pass.version, selection);
@@ -215,10 +227,9 @@ final class GroupFrame extends Binder.Frame {
     private long countMaxOperands() {
         long maxCount = (long) group.tags().size() + group.subterms().size();
         for (int index = 0; index < group.matchers().size() && maxCount < group.threshold(); index++) {
-            maxCount += pass.version
-                    .getTagDictionary()
-                    .selectTags(group.matchers().get(index))
-                    .getTagCount();
+            SelectionScan scan =
+                    pass.version.getTagDictionary().startScan(group.matchers().get(index));
+            maxCount += scan.isSingleStep() ? scan.finish().getTagCount() : scan.getCandidateCount();
         }
         return maxCount;
     }

@@ -1,6 +1,8 @@
 package io.orthant.bitmap.evaluation;
 
 import io.orthant.bitmap.expression.Expression;
+import io.orthant.bitmap.names.SelectionScan;
+import io.orthant.bitmap.names.TagSelection;
 import io.orthant.bitmap.storage.RangeVersion;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -13,6 +15,7 @@ final class MatchSearch implements Operation {
     private final boolean[] hasMatch;
     private final int[] tagId = new int[1];
     private int index;
+    private @Nullable SelectionScan scan;
     private @Nullable SelectedTags tags;
 
     MatchSearch(Workspace workspace, RangeVersion version, List<Expression.TagMatcher> matchers, boolean[] hasMatch) {
@@ -28,7 +31,13 @@ final class MatchSearch implements Operation {
             return false;
         }
         if (tags == null) {
-            tags = new SelectedTags(workspace, version, workspace.selectTags(version, matchers.get(index)));
+            scan = scan == null ? version.getTagDictionary().startScan(matchers.get(index)) : scan;
+            TagSelection selection = workspace.advanceScan(scan);
+            if (selection == null) {
+                return true;
+            }
+            scan = null;
+            tags = new SelectedTags(workspace, version, selection);
         }
         int count = tags.readTagIds(tagId);
         workspace.cost += Costs.OPEN;

@@ -1,6 +1,5 @@
 package io.orthant.bitmap.evaluation;
 
-import io.orthant.bitmap.expression.Expression;
 import io.orthant.bitmap.kernel.BitsetUnion;
 import io.orthant.bitmap.kernel.Bitsets;
 import io.orthant.bitmap.kernel.FusedPass;
@@ -8,6 +7,7 @@ import io.orthant.bitmap.kernel.Prefetcher;
 import io.orthant.bitmap.kernel.RowLists;
 import io.orthant.bitmap.memory.MemoryAccount;
 import io.orthant.bitmap.memory.Scratch;
+import io.orthant.bitmap.names.SelectionScan;
 import io.orthant.bitmap.names.TagDictionary;
 import io.orthant.bitmap.names.TagSelection;
 import io.orthant.bitmap.storage.RangeVersion;
@@ -18,6 +18,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The memory and open tags of one evaluation. Scratch memory, reservations and all other resources are stacks, which a {@link Mark}
@@ -186,9 +187,14 @@ final class Workspace implements MemoryAccount {
         }
     }
 
-    TagSelection selectTags(RangeVersion version, Expression.TagMatcher matcher) {
-        TagSelection selection = version.getTagDictionary().selectTags(matcher);
-        cost += Costs.NAME_SEARCH + Math.min(selection.getTagCount() * Costs.SELECTED_NAME, Costs.SLICE / 2);
+    /** Runs one step of {@code scan}, and returns its result, or null if it needs another. */
+    @Nullable
+    TagSelection advanceScan(SelectionScan scan) {
+        cost += scan.runStep() * Costs.TESTED_NAME;
+        TagSelection selection = scan.findResult();
+        if (selection != null) {
+            cost += Costs.NAME_SEARCH + Math.min(selection.getTagCount() * Costs.SELECTED_NAME, Costs.SLICE / 2);
+        }
         return selection;
     }
 

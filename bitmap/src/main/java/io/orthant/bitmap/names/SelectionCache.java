@@ -11,6 +11,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Resolves patterns and tag ranges in one {@link NameTable}, and keeps the results for the other ranges and later queries. Thread-safe. */
 final class SelectionCache {
@@ -27,7 +28,11 @@ final class SelectionCache {
 
     /** A matcher selects the names of {@code order} that are neither before nor after it, and that have its form. */
     private record Interval(
-            NameOrder order, Predicate<byte[]> isBefore, Predicate<byte[]> isAfter, Predicate<byte[]> hasForm) {}
+            NameOrder order, Predicate<byte[]> isBefore, Predicate<byte[]> isAfter, Predicate<byte[]> hasForm) {
+        boolean containsName(byte[] name) {
+            return !isBefore.test(name) && !isAfter.test(name) && hasForm.test(name);
+        }
+    }
 
     private final NameTable table;
     private final Map<Expression.TagMatcher, Entry> entries = new ConcurrentHashMap<>();
@@ -43,47 +48,51 @@ final class SelectionCache {
                 || (prefix.length == 0 && TagDictionary.isInternal(name));
     }
 
-    TagSelection selectTags(Expression.TagMatcher matcher) {
+    SelectionScan startScan(Expression.TagMatcher matcher) {
         int nameCount = table.getNameCount();
         Entry cached = entries.get(matcher);
         if (cached != null && cached.nameCount >= nameCount) {
-            return cached.selection;
+            return SelectionScan.ofResult(cached.selection);
         }
         Interval interval = createInterval(matcher);
-        TagSelection selection = cached != null
-                        && nameCount - cached.nameCount <= MAX_TESTED_COUNT
-                        && streamNewMatches(interval, cached.nameCount, nameCount)
-                                .findAny()
-                                .isEmpty()
-                ? cached.selection
-                : resolveInterval(interval, nameCount);
-        if (cached != null && cached.selection.getTagCount() == selection.getTagCount()) {
-            selection = cached.selection;
-        } else if (cachedBytes.addAndGet(ENTRY_BYTES + (long) selection.getPageCount() * (Integer.BYTES + Long.BYTES))
-                > MAX_CACHED_BYTES) {
+        if (cached != null
+                && nameCount - cached.nameCount <= MAX_TESTED_COUNT
+                && IntStream.range(cached.nameCount, nameCount)
+                        .noneMatch(index -> interval.containsName(table.getName(table.getCreatedId(index))))) {
+            return SelectionScan.ofResult(storeSelection(matcher, cached.selection, nameCount, cached));
+        }
+        int[] sortedIds = interval.order.getSortedIds(MAX_TESTED_COUNT);
+        int fromIndex = interval.order.findBound(sortedIds, 0, interval.isBefore);
+        int sortedCount = interval.order.findBound(sortedIds, fromIndex, interval.isAfter.negate()) - fromIndex;
+        int[] unsortedIds = IntStream.range(sortedIds.length, nameCount)
+                .map(table::getCreatedId)
+                .filter(tagId -> interval.containsName(table.getName(tagId)))
+                .toArray();
+        return new SelectionScan(
+                sortedCount + unsortedIds.length,
+                index -> {
+                    if (index >= sortedCount) {
+                        return unsortedIds[index - sortedCount];
+                    }
+                    int tagId = sortedIds[fromIndex + index];
+                    return interval.hasForm.test(table.getName(tagId)) ? tagId : TagDictionary.NO_TAG;
+                },
+                selection -> storeSelection(matcher, selection, nameCount, cached));
+    }
+
+    /** Returns the instance of {@code earlier} if it has the same tags. Names are only added, so the same number proves that. */
+    private TagSelection storeSelection(
+            Expression.TagMatcher matcher, TagSelection selection, int nameCount, @Nullable Entry earlier) {
+        boolean isUnchanged = earlier != null && earlier.selection.getTagCount() == selection.getTagCount();
+        TagSelection stored = earlier != null && isUnchanged ? earlier.selection : selection;
+        if (!isUnchanged
+                && cachedBytes.addAndGet(ENTRY_BYTES + (long) selection.getPageCount() * (Integer.BYTES + Long.BYTES))
+                        > MAX_CACHED_BYTES) {
             entries.clear();
             cachedBytes.set(0);
         }
-        entries.put(matcher, new Entry(selection, nameCount));
-        return selection;
-    }
-
-    private TagSelection resolveInterval(Interval interval, int nameCount) {
-        int[] sortedIds = interval.order.getSortedIds(MAX_TESTED_COUNT);
-        int fromIndex = interval.order.findBound(sortedIds, 0, interval.isBefore);
-        int toIndex = interval.order.findBound(sortedIds, fromIndex, interval.isAfter.negate());
-        IntStream sortedMatches = Arrays.stream(sortedIds, fromIndex, toIndex)
-                .filter(tagId -> interval.hasForm.test(table.getName(tagId)));
-        return TagSelection.ofIds(
-                IntStream.concat(sortedMatches, streamNewMatches(interval, sortedIds.length, nameCount))
-                        .toArray());
-    }
-
-    private IntStream streamNewMatches(Interval interval, int fromIndex, int toIndex) {
-        return IntStream.range(fromIndex, toIndex).map(table::getCreatedId).filter(tagId -> {
-            byte[] name = table.getName(tagId);
-            return !interval.isBefore.test(name) && !interval.isAfter.test(name) && interval.hasForm.test(name);
-        });
+        entries.put(matcher, new Entry(stored, nameCount));
+        return stored;
     }
 
     private Interval createInterval(Expression.TagMatcher matcher) {

@@ -108,7 +108,12 @@ public final class TagDictionary {
 
     /** Returns the tags that {@code matcher} stands for. While they are unchanged, the result is usually the same instance. */
     public TagSelection selectTags(Expression.TagMatcher matcher) {
-        return table.selections.selectTags(matcher);
+        return startScan(matcher).finish();
+    }
+
+    /** Like {@link #selectTags}, in steps. The caller must retain its version until it has used the result. */
+    public SelectionScan startScan(Expression.TagMatcher matcher) {
+        return table.selections.startScan(matcher);
     }
 
     /** Returns the IDs of the names with {@code prefix} from {@code fromName} on, in byte order. The empty prefix omits internal names. */

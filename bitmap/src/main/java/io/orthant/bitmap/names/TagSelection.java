@@ -2,6 +2,7 @@ package io.orthant.bitmap.names;
 
 import java.util.Arrays;
 import java.util.function.IntToLongFunction;
+import java.util.stream.IntStream;
 
 /** An immutable set of tag IDs, as one 64-bit mask per page in ascending order of the pages. No mask is 0. */
 public final class TagSelection {
@@ -34,6 +35,15 @@ public final class TagSelection {
             }
         }
         return new TagSelection(Arrays.copyOf(pageNumbers, pageCount), Arrays.copyOf(masks, pageCount));
+    }
+
+    /** {@code pageMasks} has the mask of each page number, and may have zeros. */
+    static TagSelection ofPageMasks(long[] pageMasks) {
+        int[] pageNumbers = IntStream.range(0, pageMasks.length)
+                .filter(pageNumber -> pageMasks[pageNumber] != 0)
+                .toArray();
+        return new TagSelection(
+                pageNumbers, Arrays.stream(pageMasks).filter(mask -> mask != 0).toArray());
     }
 
     public int getPageCount() {

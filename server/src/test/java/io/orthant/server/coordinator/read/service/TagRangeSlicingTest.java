@@ -38,15 +38,14 @@ import org.junit.jupiter.api.Test;
 /** A tag range also resolves the names that only other ranges of the node have. That work is sliced, so a timeout ends it. */
 class TagRangeSlicingTest {
     private static final int FOREIGN_TAG_COUNT = 20_000;
-    private static final int OPERAND_COUNT = 50;
+    private static final int OPERAND_COUNT = 10;
 
     /** Only the first operand matches a tag of {@link #version}. */
     private static final String EXPRESSION = IntStream.range(0, OPERAND_COUNT)
             .mapToObj(index -> "sliced0 TO sliced" + (FOREIGN_TAG_COUNT - index))
             .collect(Collectors.joining(", ", "ANY(", ")"));
 
-    /** Resolving one operand cannot pause, and two must end a slice. */
-    private static final int MIN_SLICE_COUNT = OPERAND_COUNT / 2;
+    private static final int MIN_SLICE_COUNT = 2 * OPERAND_COUNT;
 
     private final NativeHeap heap = new NativeHeap(0);
     private final RangeStore foreignStore = createStore(IntStream.range(0, FOREIGN_TAG_COUNT));
@@ -62,7 +61,7 @@ class TagRangeSlicingTest {
 
     @Test
     void theEvaluationIsSliced() {
-        assertThat(countSlices(EXPRESSION)).isGreaterThanOrEqualTo(MIN_SLICE_COUNT);
+        assertThat(countSlices(EXPRESSION)).isGreaterThan(MIN_SLICE_COUNT);
     }
 
     @Test
@@ -73,6 +72,15 @@ class TagRangeSlicingTest {
                 .collect(Collectors.joining(", ", "ANY(", ")"));
 
         assertThat(countSlices(expression)).isGreaterThanOrEqualTo(200 * 1_000 / 20_000);
+    }
+
+    @Test
+    void namesThatLackTheFormOfTheBoundsAreSlicedToo() {
+        String expression = IntStream.range(0, OPERAND_COUNT)
+                .mapToObj(index -> "sliced0x1 TO sliced" + (FOREIGN_TAG_COUNT - index) + "x1")
+                .collect(Collectors.joining(", ", "ANY(sliced" + FOREIGN_TAG_COUNT + ", ", ")"));
+
+        assertThat(countSlices(expression)).isGreaterThanOrEqualTo(OPERAND_COUNT * FOREIGN_TAG_COUNT / 11_000);
     }
 
     private int countSlices(String expression) {
@@ -139,7 +147,7 @@ class TagRangeSlicingTest {
 
         assertThat(BitSet.valueOf(evaluations.getLast().missingOperands()).stream())
                 .isEqualTo(IntStream.range(1, OPERAND_COUNT).boxed().toList());
-        assertThat(sliceCount).isGreaterThanOrEqualTo(MIN_SLICE_COUNT);
+        assertThat(sliceCount).isGreaterThan(MIN_SLICE_COUNT);
     }
 
     private RangeStore createStore(IntStream tagNumbers) {
