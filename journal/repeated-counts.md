@@ -24,6 +24,9 @@ Three conditions make a stored count usable, and each has a test that fails with
 | It covers the whole range | A count of an interval answers for all IDs | `repeat-of-part-of-range`, at seed 1 |
 | The tag dictionary has the same epoch | A pattern no longer selects the ID of a dropped tag, so its drop goes unread | `RepeatedCountsTest.aDropIsSeenAfterTheDictionaryHasForgottenItsTags` |
 
+The dictionary counts a new name before it can find it. A plan that was resolved in between lacked the tag, and seemed current until the next new name, so its repeats missed that tag's edits.
+The plan now keeps its missing names and looks them up again. The simulator cannot show this, since its tasks are atomic; `ResolvedPlanTest` stages the state, and three of its four cases fail without the lookup.
+
 ## Which replica has it
 
 | Option | Verdict |
