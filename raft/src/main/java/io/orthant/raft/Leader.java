@@ -146,7 +146,9 @@ public final class Leader implements Role {
         Configuration configuration = log.getLatestConfiguration();
         for (Progress progress : progresses.values()) {
             Member member = progress.member;
-            if (isReportedAbsent(progress) && configuration.canLeaveThreeVoters(member)) {
+            if (progress.silentTicks >= LIVE_TICKS
+                    && isReportedAbsent(member)
+                    && configuration.canLeaveThreeVoters(member)) {
                 return configuration.withMember(
                         member.withStatus(member.isSettled() ? Status.PENDING : Status.DEMOTED));
             }
@@ -162,7 +164,8 @@ public final class Leader implements Role {
         }
         for (Progress progress : progresses.values()) {
             Member member = progress.member;
-            if (member.status() == Status.DEMOTED && !isReportedAbsent(progress)) {
+            // A frame of the member is no reason: it may be a delayed one, and the reporter may have exited already.
+            if (member.status() == Status.DEMOTED && !isReportedAbsent(member)) {
                 return configuration.withVoter(member, member.identity());
             }
             if (member.isVoter() && !progress.countsTowardQuorum() && isCaughtUp(progress)) {
@@ -172,12 +175,11 @@ public final class Leader implements Role {
         return null;
     }
 
-    /** Returns whether the member is silent, and a voter that is about to stop has asked for its demotion. */
-    private boolean isReportedAbsent(Progress progress) {
-        int replicaId = progress.member.replicaId();
-        return progress.silentTicks >= LIVE_TICKS
-                && (node.getAbsentVoterId() == replicaId
-                        || progresses.values().stream().anyMatch(other -> other.absentVoterId == replicaId));
+    /** Returns whether a voter that is about to stop has asked for the demotion of {@code member}. */
+    private boolean isReportedAbsent(Member member) {
+        int replicaId = member.replicaId();
+        return node.getAbsentVoterId() == replicaId
+                || progresses.values().stream().anyMatch(other -> other.absentVoterId == replicaId);
     }
 
     /** Returns the number of ticks since this replica became the leader. */

@@ -68,6 +68,22 @@ class OrderlyStopScenarioTest {
         scenario.healAndCheck();
     }
 
+    /** To the leader, that equals a delayed frame of a dead voter (journal/bugs/promotion-during-a-stop.md). */
+    @Test
+    void demotedVoterThatAnswersOnceAfterTheExitIsNotPromoted() {
+        scenario.simulation.getNetwork().isolateNode("n3");
+        SimulatedNode follower = scenario.getNode("n2");
+        stopOrderly(follower);
+        scenario.simulation.getNetwork().healLinks();
+        scenario.runForMillis(250);
+        killThirdVoter(0);
+
+        reboot(follower);
+
+        assertRangesServe();
+        scenario.healAndCheck();
+    }
+
     @Test
     void bothRemainingVotersRebootInTurn() {
         killThirdVoter(0);
