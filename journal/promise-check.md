@@ -370,6 +370,9 @@ So the deferral is back. Its effect on a first load and on the bytes written was
 With it, at f910b5a, the check on five nodes found no violation in 43,832 checks on dense IDs, 19,860 on Snowflake, 27,823 on hashed and 20,917 on string IDs.
 All 20,000 simulator seeds passed.
 
+At commit 003cfac3, three nodes with heaps of 512 MiB on twelve shared vCPUs of a Xeon passed such an hour. No count or update failed, and none of the 720,331 answers was wrong.
+The p99 was 26 ms for counts and 82 ms for updates, and the slowest update took 6.5 s.
+
 ## Reboots, recoveries and Kafka
 
 Replica identities, `orthant recover` and the Kafka offsets were rebuilt for 0.4.0. A model that wrote none of them made `recovery_check.py` from the

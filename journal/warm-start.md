@@ -121,3 +121,25 @@ The two changes of the second row were not measured separately. The longest coll
 had taken 102 to 116. A method that C2 has refused stays refused, so the limit cannot be lifted later. It was never committed.
 
 What less inlining costs a compiled node was not measured, so only nodes of one core get it.
+
+## On 15 machines of two cores
+
+The warm-up took 45 to over 100 CPU seconds, depending on the node's size and on TLS. With 1 GB on two cores, a node was ready after about 40 s.
+
+These figures are from 15 virtual machines of 2 AMD EPYC cores and 8 GiB in three zones, with 2 GiB heaps and no TLS. Their network is tunnelled in software, and
+their hosts withheld up to half of the CPU time. Each figure is one run of commit 218c51d or of release 0.1.0. No answer was wrong, and no request to 218c51d failed.
+
+```sh
+bin/orthant bench load --url "$URLS" --profile full --users 30000000
+bin/orthant bench run --url "$URLS" --counts-per-second 1000 --updates-per-second 50000 --warm-up 0
+```
+
+| Count p99, ms | 218c51d | 0.1.0 |
+|---|---|---|
+| Steady | 73 | 86; 55 an hour earlier |
+| The worst 10 s after the first load | 130 | 3,698 |
+| The worst 10 s after a restart of all nodes, which were ready after 43 and 44 s | 155, 91 | not measured |
+| Beside the first 300 exports, 30 of them stalled | 90 | 283 |
+| The worst 10 s from the cut of a zone to the end of its repair | 352, in 75 s | 527, in 48 s |
+
+After the first load, ranges split, and the update p99 of one 10 s window is 2.4 s. At the cut of a zone it is 2.0 s.

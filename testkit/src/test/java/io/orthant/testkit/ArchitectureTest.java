@@ -42,7 +42,9 @@ class ArchitectureTest {
             "cli.command", List.of("bench", "admin", "write", "query", "support"),
             "cli.importing", List.of("source", "parquet"),
             "server.ingest", List.of("format", "batch"),
-            "server.coordinator.write", List.of("service", "locks", "dispatch", "protocol"),
+            "server.http", List.of("endpoint", "exchange", "parameter"),
+            "server.coordinator", List.of("definitions", "retention", "tags", "read", "write"),
+            "server.coordinator.write", List.of("admission", "service", "locks", "dispatch", "protocol"),
             "server.coordinator.read",
                     List.of(
                             "breakdown",
