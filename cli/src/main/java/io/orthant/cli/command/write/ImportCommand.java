@@ -230,9 +230,9 @@ public final class ImportCommand implements Callable<Integer> {
             if (matches != null) {
                 System.out.printf(
                         Locale.ROOT,
-                        "Match rate %.1f%%: added %,d pairs of known users, and skipped %,d of unknown users, which this token cannot add%n",
+                        "Match rate %.1f%%: added %s of known users, and skipped %,d of unknown users, which this token cannot add%n",
                         Math.floor(1000 * matches.getMatchRate()) / 10,
-                        matches.matchedCount(),
+                        Terminal.formatQuantity(matches.matchedCount(), "pair"),
                         matches.unknownCount());
             }
         }

@@ -91,7 +91,13 @@ record TableLayout(
             }
             for (char separator : listSeparators(line)) {
                 TableLayout layout = parseHeader(
-                        lines.subList(index, lines.size()), separator, index + 1, hasTagParameter, columns, idType);
+                        lines.subList(index, lines.size()),
+                        separator,
+                        index + 1,
+                        hasTagParameter,
+                        columns,
+                        usage,
+                        idType);
                 if (layout != null
                         && (idType == IdType.INTEGER
                                 || columns.idColumn() != null
@@ -248,6 +254,7 @@ record TableLayout(
             int lineNumber,
             boolean hasTagParameter,
             TableColumns columns,
+            TableUsage usage,
             IdType idType)
             throws InvalidImportException {
         String marker = separator + TableImportReader.GENERATED_MARKER;
@@ -295,6 +302,12 @@ record TableLayout(
             names.set(column, "");
         }
         int tagColumn = columns.namesTags() ? ABSENT : findColumn(names, lineNumber, TAG_NAMES);
+        if (tagColumn != ABSENT && !usage.isImport()) {
+            throw new InvalidImportException(
+                    lineNumber,
+                    "the header has a tag column, but each row stands for a whole user; delete that column or,"
+                            + " to remove users only from those tags, import the rows with op=remove");
+        }
         if (!columns.namesTags() && hasTagParameter == (tagColumn != ABSENT)) {
             throw new InvalidImportException(
                     lineNumber,

@@ -257,6 +257,14 @@ class ImportReadersTest {
                 .isInstanceOf(InvalidImportException.class);
     }
 
+    @Test
+    void explainsWhyAListOfUsersTakesNoTagColumn() {
+        assertThatThrownBy(() -> TableImportReader.readUserIds(
+                        openContent("user_id,tag\n1,a\n".getBytes(UTF_8)), IdScheme.INTEGER, _ -> {}))
+                .hasMessageContaining("each row stands for a whole user")
+                .hasMessageNotContaining("the request names a tag");
+    }
+
     @ParameterizedTest
     @ValueSource(
             strings = {
