@@ -4,8 +4,12 @@ import io.orthant.bitmap.kernel.BitCodes;
 
 /** The union of some tags of a {@link Column}. A scan reads the digits once per interval of codes, and once per few other codes. */
 final class ColumnNode extends Node {
-    /** One scan of one tile. Its digits are usually in the CPU cache, since most plans of a pass read them. */
-    static final long SCAN_TILE_COST = 600;
+    /** The fastest scan of one tile. Its digits are usually in the CPU cache, since most plans of a pass read them. */
+    static final long MIN_SCAN_TILE_COST = 600;
+
+    // Per tile. With narrow vectors, a few listed tags are thus read themselves (journal/stored-columns.md).
+    private static final long INTERVAL_TILE_COST = MIN_SCAN_TILE_COST * (BitCodes.HAS_WIDE_VECTORS ? 1 : 2);
+    private static final long CODES_TILE_COST = MIN_SCAN_TILE_COST * (BitCodes.HAS_WIDE_VECTORS ? 1 : 4);
 
     /** Fewer plans each read the digits from memory, which takes longer than reading stored unions (journal/stored-columns.md). */
     static final int MIN_PASS_PLANS = 6;
@@ -24,16 +28,16 @@ final class ColumnNode extends Node {
         intervalCodeSet = Long.bitCount(codeSet) <= BitCodes.CODES_PER_SCAN && !isInterval(codeSet)
                 ? 0
                 : middleCodeSet | middleCodeSet << 1 | middleCodeSet >>> 1;
-        int scanCount = Long.bitCount(intervalCodeSet & ~(intervalCodeSet << 1))
-                + Math.ceilDiv(Long.bitCount(codeSet & ~intervalCodeSet), BitCodes.CODES_PER_SCAN);
-        scanCost = scanCount * SCAN_TILE_COST * pass.getTileCount();
+        int intervalScanCount = Long.bitCount(intervalCodeSet & ~(intervalCodeSet << 1));
+        int codeScanCount = Math.ceilDiv(Long.bitCount(codeSet & ~intervalCodeSet), BitCodes.CODES_PER_SCAN);
+        scanCost = (intervalScanCount * INTERVAL_TILE_COST + codeScanCount * CODES_TILE_COST) * pass.getTileCount();
         probeCost = 2 * Costs.BITSET_PROBE;
         long rowCount = 0;
         for (long rest = codeSet; rest != 0; rest &= rest - 1) {
             rowCount += column.rowCounts()[Long.numberOfTrailingZeros(rest)];
         }
         cardinality = Math.max(1, rowCount * pass.getTileCount() / pass.version.getTileCount());
-        operandCount = scanCount * column.codes().digitCount();
+        operandCount = (intervalScanCount + codeScanCount) * column.codes().digitCount();
     }
 
     @Override

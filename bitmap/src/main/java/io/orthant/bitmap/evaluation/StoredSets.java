@@ -418,7 +418,7 @@ public final class StoredSets implements AutoCloseable {
 
         /** Reports that a union of tags of {@code family}, which has no column, has cost {@code scanCost}. */
         void reportFamilyCost(String family, long scanCost) {
-            long savedCost = scanCost - version.getTileCount() * ColumnNode.SCAN_TILE_COST;
+            long savedCost = scanCost - version.getTileCount() * ColumnNode.MIN_SCAN_TILE_COST;
             Family candidate = new Family(family);
             long key = computeKey(candidate);
             Long rejectionPeriod = rejectionPeriodsByKey.get(key);

@@ -22,6 +22,9 @@ public record BitCodes(long digits, long digitStride, int digitCount) {
     /** The codes that one call of {@link #selectCodes} compares. Their digits fill the registers of AVX-512. */
     public static final int CODES_PER_SCAN = 4;
 
+    /** Without AVX-512, the loops have half as wide vectors, no instruction with three inputs, and too few registers for four codes. */
+    public static final boolean HAS_WIDE_VECTORS = VECTOR_BYTES >= 64;
+
     /** Returns the codes from {@code tileCount} tiles later on. */
     public BitCodes skipTiles(int tileCount) {
         return new BitCodes(digits + (long) tileCount * Bitsets.BYTES, digitStride, digitCount);
