@@ -39,6 +39,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--nodes", type=int, default=5, help="at least 3 (default: %(default)s)")
     parser.add_argument("--faults", type=lambda text: text.split(","), help="comma-separated names (default: all)")
     parser.add_argument("--tmpfs", action="store_true", help="mount a tmpfs per node, for full_disk; needs root")
+    parser.add_argument("--ext4", action="store_true", help="mount an image per node, for power losses; needs root")
     parser.add_argument("--program", type=Path, default=Path(__file__).resolve().parents[2] / "bin" / "orthant")
     return parser.parse_args()
 
@@ -71,6 +72,7 @@ def run_workload(arguments: argparse.Namespace, workload: Workload, cluster: Clu
 def check_local_clusters(arguments: argparse.Namespace, session: Session) -> list[int]:
     """Runs the workload with backups, then the restores and the token changes. Returns as run_workload does."""
     launcher = ClusterLauncher(arguments.program, arguments.work_dir.resolve(), arguments.base_port, session.id_type)
+    launcher.file_system = "ext4" if arguments.ext4 else None
     backup_client = BackupClient(session)
     with launcher.start_cluster(arguments.nodes, uses_tmpfs=arguments.tmpfs) as cluster:
         session.urls = [node.url for node in cluster.nodes]
@@ -118,8 +120,6 @@ def print_report(session: Session, range_bounds: list[int], is_local: bool) -> b
 def main() -> int:
     arguments = parse_arguments()
     arguments.work_dir.mkdir(parents=True)
-    # The proxies share the interpreter with the clients; the default of 5 ms would delay every message between nodes.
-    sys.setswitchinterval(0.0005)
     session = Session([], f"check-{secrets.token_hex(3)}/", arguments.ids)
     try:
         if arguments.url:

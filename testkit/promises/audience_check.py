@@ -9,6 +9,7 @@ import sys
 import threading
 import time
 from collections import Counter
+from contextlib import ExitStack
 from dataclasses import replace
 from functools import partial
 from pathlib import Path
@@ -20,6 +21,7 @@ from checker import check_history, find_missing_checks
 from cluster import ClusterLauncher
 from faults import FaultInjector
 from kafka import CHECKOUT
+from object_storage import pause_object_storage, start_object_storage
 from population import Population, State
 from population_checker import check_population
 from readers import RECOVERY_TIMEOUT_SECONDS
@@ -37,6 +39,7 @@ PLACEMENT_PAUSE_SECONDS = 6
 FAULT_PAUSE_SECONDS = 8
 # docs/backup.md: erasures reach the backup location within about a second.
 ERASURE_DELAY_SECONDS = 3
+STORAGE_PAUSE_INTERVAL_SECONDS = 20
 FINAL_CHECK_COUNT = 20
 FAULTS = "kill,pause,kill_in_turn,kill_all,partition,cut_outgoing,empty_disk,old_disk"
 # The patterns of the metrics that prove reuse.
@@ -57,11 +60,13 @@ REQUIRED_CHECKS = [
 def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--work-dir", type=Path, required=True, help="a new directory for logs and histories")
-    parser.add_argument("--base-port", type=int, required=True, help="the first of 3 ports per node and 9 more")
+    parser.add_argument("--base-port", type=int, required=True, help="the first of 3 ports per node and 17 more")
     parser.add_argument("--duration", type=float, default=180, help="seconds of load (default: %(default)s)")
     parser.add_argument("--ids", choices=ID_KINDS, default="dense", help="the kind of user ID (default: %(default)s)")
     parser.add_argument("--nodes", type=int, default=4, help="at least 3 (default: %(default)s)")
     parser.add_argument("--faults", default=FAULTS, help="comma-separated names (default: %(default)s)")
+    parser.add_argument("--ext4", action="store_true", help="add power losses to the faults; needs root")
+    parser.add_argument("--seaweedfs", type=Path, help="the program weed, to keep the backup in object storage")
     parser.add_argument("--program", type=Path, default=CHECKOUT / "bin" / "orthant")
     return parser.parse_args()
 
@@ -90,9 +95,14 @@ def check_state(writer: AudienceWriter, state: State, kind: str, url: str) -> No
         wait_until(check, RECOVERY_TIMEOUT_SECONDS, f"a read through {url}")
 
 
-def run_clients(arguments: argparse.Namespace, session: Session, range_bounds: list[int]) -> None:
+def run_clients(arguments: argparse.Namespace, session: Session, range_bounds: list[int], stack: ExitStack) -> None:
     """Adds the first ID of each range to range_bounds, also after a timeout."""
     launcher = ClusterLauncher(arguments.program, arguments.work_dir.resolve(), arguments.base_port, session.id_type)
+    fault_names = arguments.faults.split(",")
+    if arguments.ext4:
+        launcher.file_system = "ext4"
+        fault_names += ["power_loss", "power_loss_all"]
+    storage = stack.enter_context(start_object_storage(arguments.seaweedfs, launcher)) if arguments.seaweedfs else None
     (population,) = session.populations
     reader, workload = AudienceReader(session, population), Workload(session)
     with launcher.start_cluster(arguments.nodes) as cluster:
@@ -107,9 +117,11 @@ def run_clients(arguments: argparse.Namespace, session: Session, range_bounds: l
             workload.start_loop(reader.read_anything, 0.01)
         workload.start_loop(workload.change_placement, PLACEMENT_PAUSE_SECONDS)
         workload.start_loop(partial(sample_metrics, session, {}), 0.5)
+        if storage:
+            workload.start_loop(partial(pause_object_storage, storage, session), STORAGE_PAUSE_INTERVAL_SECONDS)
         try:
             injector = FaultInjector(cluster, workload)
-            injector.inject_faults(arguments.duration, arguments.faults.split(","), FAULT_PAUSE_SECONDS)
+            injector.inject_faults(arguments.duration, fault_names, FAULT_PAUSE_SECONDS)
         except TimeoutError:
             writer.session.stop_event.set()
             raise
@@ -127,16 +139,14 @@ def run_clients(arguments: argparse.Namespace, session: Session, range_bounds: l
 def main() -> int:
     arguments = parse_arguments()
     arguments.work_dir.mkdir(parents=True)
-    # The proxies share the interpreter with the clients.
-    sys.setswitchinterval(0.0005)
     signal.signal(signal.SIGTERM, lambda *_: sys.exit(1))
     population = Population("check/", generate_users(arguments.ids))
     session = Session([], population.prefix, arguments.ids, [population])
     history = session.history
     range_bounds: list[int] = []
     try:
-        with history.record_timeout():
-            run_clients(arguments, session, range_bounds)
+        with history.record_timeout(), ExitStack() as stack:
+            run_clients(arguments, session, range_bounds, stack)
     finally:
         history.write_file(arguments.work_dir / "history.jsonl")
         with gzip.open(arguments.work_dir / "populations.jsonl.gz", "wt", compresslevel=1) as file:

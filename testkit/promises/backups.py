@@ -75,12 +75,12 @@ class RestoreCheck:
         threads = [self.session.start_loop(self.probe_start, 0.002), self.session.start_loop(self.add_new_user, 0.005)]
         threads += [self.session.start_loop(self.probe_user_count, 0.02) for _ in range(6)]
         node_ids = [node.node_id for node in self.cluster.nodes]
-        self.cluster.network.delays = dict.fromkeys(product(node_ids, node_ids), LINK_DELAY_SECONDS)
+        self.cluster.network.set_delays(dict.fromkeys(product(node_ids, node_ids), LINK_DELAY_SECONDS))
         try:
             interrupt(self, first, third)
             wait_until(lambda: self.repeat_restore(second), RESTORE_TIMEOUT_SECONDS, "a repeated restore to finish")
             self.session.stop_event.set()
-            self.cluster.network.delays = {}
+            self.cluster.network.set_delays({})
             self.check_content(second)
             self.check_deletion(second, first)
         finally:
@@ -119,12 +119,12 @@ class RestoreCheck:
         """The other node is cut off, so it misses the start of the restore."""
         links = {(other.node_id, node.node_id) for node in self.cluster.nodes}
         self.session.urls.remove(other.url)
-        self.cluster.network.cuts = links | {(receiver, sender) for sender, receiver in links}
+        self.cluster.network.set_cuts(links | {(receiver, sender) for sender, receiver in links})
         # The other two elect new leaders first.
         time.sleep(OBSERVATION_SECONDS)
         self.start_restore(coordinator)
         coordinator.kill_process()
-        self.cluster.network.cuts = set()
+        self.cluster.network.set_cuts(set())
         self.session.urls.append(other.url)
         coordinator.start_process()
         time.sleep(OBSERVATION_SECONDS)

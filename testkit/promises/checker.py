@@ -6,7 +6,17 @@ from collections import Counter, defaultdict
 from collections.abc import Iterator
 from itertools import accumulate
 
-from history import CELLS, SLOT_COUNT, WHOLE_TAG_REGISTERS, Comparison, Event, Read, WriteAttempt
+from history import (
+    CELLS,
+    SLOT_COUNT,
+    WHOLE_TAG_REGISTERS,
+    AcceptedLoss,
+    BoundedRead,
+    Comparison,
+    Event,
+    Read,
+    WriteAttempt,
+)
 
 # A run without one of these says nothing about that promise, so it fails.
 REQUIRED_CHECKS = (
@@ -146,6 +156,7 @@ def check_history(events: list[Event], range_bounds: list[int]) -> tuple[Counter
     for event in events:
         if isinstance(event, WriteAttempt):
             attempts[event.register].append(event)
+    losses = [event for event in events if isinstance(event, AcceptedLoss)]
     timelines: dict[tuple[str, int], CellTimeline] = {}
     check_counts: Counter[str] = Counter()
     violations = []
@@ -155,6 +166,12 @@ def check_history(events: list[Event], range_bounds: list[int]) -> tuple[Counter
             if event.actual != event.expected:
                 values = f"got {event.actual!r:.300}, expected {event.expected!r:.300}"
                 violations.append(f"{event.promise} at {event.end_time:.3f}: {event.description}: {values}")
+        elif isinstance(event, BoundedRead):
+            if not any(loss.start_time < event.end_time and event.first_write_time < loss.end_time for loss in losses):
+                check_counts[event.kind] += 1
+                if not event.minimum <= event.actual <= event.maximum:
+                    values = f"got {event.actual}, expected {event.minimum} to {event.maximum}"
+                    violations.append(f"{event.kind} at {event.end_time:.3f}: {event.description}: {values}")
         elif isinstance(event, Read):
             check_counts["register reads" if event.ledger is None else "ledger reads"] += 1
             check_counts["whole tags"] += event.register in WHOLE_TAG_REGISTERS and len(event.cells) > 1

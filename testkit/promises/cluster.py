@@ -3,6 +3,7 @@
 import hashlib
 import os
 import re
+import signal
 import ssl
 import subprocess
 import uuid
@@ -14,10 +15,9 @@ from pathlib import Path
 
 from proxy import Network
 from transport import Credentials, credentials_by_url, send_request, send_until_success, wait_until
+from volumes import FileSystem, create_volume, delete_volume, drop_unsynced_writes
 
 HEAP_MIB = 384
-# Nodes refuse bulk writes when less than the heap size is free.
-TMPFS_MIB = 1024
 
 
 @dataclass
@@ -69,15 +69,15 @@ class Node:
 
 
 class Cluster:
-    def __init__(self, program: Path, work_directory: Path, node_count: int, base_port: int, uses_tmpfs: bool) -> None:
+    def __init__(
+        self, program: Path, work_directory: Path, node_count: int, base_port: int, file_system: FileSystem
+    ) -> None:
         self.program = program
         self.work_directory = work_directory
-        self.uses_tmpfs = uses_tmpfs
+        self.file_system = file_system
         # Includes the nodes that have replaced others, and those that were replaced.
         self.created_nodes: list[Node] = []
-        self.network = Network(
-            lambda: {node.name: process.pid for node in self.created_nodes if (process := node.process)}
-        )
+        self.network = Network()
         seeds = ",".join(f"127.0.0.1:{base_port + 3 * index + 2}" for index in range(3))
         self.nodes = [
             self.create_node(f"n{index + 1}", f"n{index + 1}", base_port + 3 * index, seeds)
@@ -105,21 +105,18 @@ class Cluster:
 
     def start_nodes(self, id_type: str) -> None:
         for node in self.nodes:
-            node.volume.mkdir()
-            if self.uses_tmpfs:
-                subprocess.run(["mount", "-t", "tmpfs", "-o", f"size={TMPFS_MIB}m", "tmpfs", node.volume], check=True)
+            create_volume(node.volume, self.file_system)
             node.start_process()
-        send_until_success(
-            self.nodes[0].url, "/v1/admin/init", {"node_count": len(self.nodes), "id_type": id_type}, 180
-        )
+        # Release 0.1.0 refuses the field id_type.
+        body = {"node_count": len(self.nodes)} | ({} if id_type == "integer" else {"id_type": id_type})
+        send_until_success(self.nodes[0].url, "/v1/admin/init", body, 180)
         self.wait_for_recovery()
 
     def stop_nodes(self) -> None:
         for node in self.created_nodes:
             node.kill_process()
             node.delete_shared_memory()
-            if node.volume.is_mount():
-                subprocess.run(["umount", node.volume], check=True)
+            delete_volume(node.volume)
 
     def wait_for_recovery(self) -> None:
         wait_for_recovery([node.url for node in self.nodes])
@@ -127,12 +124,15 @@ class Cluster:
 
 @dataclass
 class ClusterLauncher:
-    """Starts clusters on consecutive ports. They share one backup directory."""
+    """Starts clusters on consecutive ports. They share one backup location."""
 
     program: Path
     work_directory: Path
     next_port: int
     id_type: str
+    file_system: FileSystem = None
+    # By default a subdirectory of work_directory.
+    backup_location: str | None = None
 
     @contextmanager
     def start_cluster(self, node_count: int, uses_tmpfs: bool = False, is_secure: bool = False) -> Iterator[Cluster]:
@@ -140,10 +140,11 @@ class ClusterLauncher:
         directory.mkdir()
         backup_directory = self.work_directory / "backups"
         backup_directory.mkdir(exist_ok=True)
-        cluster = Cluster(self.program, directory, node_count, self.next_port, uses_tmpfs)
+        file_system: FileSystem = "tmpfs" if uses_tmpfs else self.file_system
+        cluster = Cluster(self.program, directory, node_count, self.next_port, file_system)
         self.next_port += 3 * node_count
         for node in cluster.nodes:
-            node.command += ["--backup-dir", str(backup_directory)]
+            node.command += ["--backup-dir", self.backup_location or str(backup_directory)]
         if is_secure:
             cluster.enable_security()
         try:
@@ -151,6 +152,16 @@ class ClusterLauncher:
             yield cluster
         finally:
             cluster.stop_nodes()
+
+
+def cut_power(nodes: list[Node]) -> None:
+    """Only a volume with ext4 loses the writes that were not fsynced."""
+    for node in nodes:
+        node.send_signal(signal.SIGKILL)
+    for node in nodes:
+        node.kill_process()
+        node.delete_shared_memory()
+    drop_unsynced_writes([node.volume for node in nodes])
 
 
 def wait_for_recovery(urls: list[str]) -> None:

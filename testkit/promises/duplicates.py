@@ -1,22 +1,23 @@
 """Two processes with one node ID: a replacement on an empty disk or a clone, and the original that runs or returns."""
 
+import shutil
 import signal
 import time
 from functools import partial
 from pathlib import Path
 
-from cluster import Node
+from cluster import Node, cut_power
 from scenario import (
     LOAD_SECONDS,
     SERVICE_TIMEOUT_SECONDS,
     Scenario,
     Testbed,
     copy_disk,
-    cut_power,
     wait_for_probe,
     wait_for_start,
 )
 from transport import wait_until
+from volumes import create_volume, sync_volume
 
 
 def create_duplicate(testbed: Testbed, original: Node, disk: Path | None) -> Node:
@@ -26,9 +27,10 @@ def create_duplicate(testbed: Testbed, original: Node, disk: Path | None) -> Nod
         original.node_id, f"{original.node_id}-{port}", port, original.get_option("--seeds")
     )
     node.command += ["--backup-dir", original.get_option("--backup-dir")]
-    node.volume.mkdir()
+    create_volume(node.volume, testbed.cluster.file_system)
     if disk:
-        disk.rename(node.data_directory)
+        shutil.move(disk, node.data_directory)
+        sync_volume(node.volume)
     return node
 
 

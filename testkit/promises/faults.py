@@ -7,10 +7,11 @@ import time
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 
-from cluster import Cluster, Node
+from cluster import Cluster, Node, cut_power
 from history import Comparison, Fault
 from isolation import FAULT_SECONDS, IsolationCheck
 from transport import send_request, send_until_success, wait_until
+from volumes import sync_volume
 from workload import Workload
 
 # After this long the controller rebuilds a silent node's replicas (docs/operations.md).
@@ -37,8 +38,11 @@ class FaultInjector:
             "old_disk": self.restore_old_disk,
             "lost_majority": lambda _: self.probe_lost_majority(),
         }
-        if cluster.uses_tmpfs:
+        if cluster.file_system == "tmpfs":
             self.faults["full_disk"] = self.fill_disk
+        if cluster.file_system == "ext4":
+            self.faults["power_loss"] = lambda nodes: self.reboot_nodes(nodes[:1])
+            self.faults["power_loss_all"] = self.reboot_nodes
 
     def inject_faults(self, duration_seconds: float, names: list[str] | None, pause_seconds: float = 1) -> None:
         deadline = time.monotonic() + duration_seconds
@@ -66,6 +70,14 @@ class FaultInjector:
         time.sleep(random.uniform(0, FAULT_SECONDS))
         for node in nodes:
             node.kill_process()
+            node.start_process()
+
+    def reboot_nodes(self, nodes: list[Node]) -> None:
+        # A range needs an operator if one node reboots before the new disk of another is admitted.
+        for node in self.cluster.nodes:
+            send_until_success(node.url, "/readyz/voters")
+        cut_power(nodes)
+        for node in nodes:
             node.start_process()
 
     def restart_in_turn(self, nodes: list[Node]) -> None:
@@ -101,14 +113,16 @@ class FaultInjector:
         send_until_success(nodes[2].url, "/v1/admin/resume", body)
 
     def cut_links(self, *directions: tuple[list[Node], list[Node]]) -> None:
-        self.cluster.network.cuts = {
-            (sender.name, receiver.name)
-            for senders, receivers in directions
-            for sender in senders
-            for receiver in receivers
-        }
+        self.cluster.network.set_cuts(
+            {
+                (sender.name, receiver.name)
+                for senders, receivers in directions
+                for sender in senders
+                for receiver in receivers
+            }
+        )
         time.sleep(FAULT_SECONDS)
-        self.cluster.network.cuts = set()
+        self.cluster.network.set_cuts(set())
 
     def lose_writes(self, nodes: list[Node], change_disk: Callable[[], object]) -> None:
         """Node 1 misses writes that node 0 then forgets, while node 2, which may hold the only copy, is paused."""
@@ -118,6 +132,7 @@ class FaultInjector:
         nodes[2].send_signal(signal.SIGSTOP)
         shutil.rmtree(nodes[0].data_directory)
         change_disk()
+        sync_volume(nodes[0].volume)
         nodes[0].start_process()
         nodes[1].send_signal(signal.SIGCONT)
         time.sleep(2 * FAULT_SECONDS)

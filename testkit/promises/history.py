@@ -141,8 +141,21 @@ class AcceptedLoss:
     end_time: float
 
 
+@dataclass(frozen=True)
+class BoundedRead:
+    """The bounds hold unless an accepted loss overlaps the time from first_write_time to end_time."""
+
+    kind: str
+    description: str
+    first_write_time: float
+    end_time: float
+    actual: int
+    minimum: int
+    maximum: int
+
+
 SequenceEvent = SequenceProgress | MarkerRemoval | SequenceRead | AcceptedLoss
-Event = WriteAttempt | Read | Comparison | Failure | Fault | SequenceEvent
+Event = WriteAttempt | Read | BoundedRead | Comparison | Failure | Fault | SequenceEvent
 
 
 @dataclass
@@ -162,10 +175,10 @@ class History:
                 self.record_comparison("errors", operation, response, response.status, 200)
         return response.status == 200
 
-    def record_coverage(self, kind: str) -> None:
+    def record_coverage(self, kind: str, count: int = 1) -> None:
         """Counts an operation whose effect the reads check."""
         with self.lock:
-            self.coverage_counts[kind] += 1
+            self.coverage_counts[kind] += count
 
     def record_comparison(
         self, promise: str, description: str, response: Response, actual: object, expected: object

@@ -4,14 +4,17 @@ import json
 import os
 import subprocess
 import threading
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from contextlib import ExitStack, contextmanager
 from dataclasses import dataclass
 from pathlib import Path
 
 # Also the name of the consumer group.
 TOPIC = "updates"
-PARTITION_COUNT = 4
+SEQUENCE_PARTITIONS = range(4)
+LOAD_PARTITIONS = range(4, 8)
+ERASURE_PARTITION = 8
+PARTITION_COUNT = 9
 CHECKOUT = Path(__file__).resolve().parents[2]
 BROKER_PROPERTIES = """
 process.roles=broker,controller
@@ -36,9 +39,10 @@ class KafkaBroker:
         self.input, self.output = driver.stdin, driver.stdout
         self.lock = threading.Lock()
 
-    def produce_record(self, partition: int, value: object) -> None:
+    def produce_records(self, partition: int, values: Iterable[object]) -> None:
+        lines = "".join(f"{partition} {json.dumps(value)}\n" for value in values)
         with self.lock:
-            print(partition, json.dumps(value), file=self.input, flush=True)
+            print(lines, end="", file=self.input, flush=True)
 
     def fetch_commits(self) -> list[int]:
         with self.lock:

@@ -4,14 +4,13 @@ import random
 import signal
 import time
 
-from cluster import Node
+from cluster import Node, cut_power
 from faults import DEAD_NODE_SECONDS, FaultInjector
 from scenario import (
     LOAD_SECONDS,
     Scenario,
     Testbed,
     copy_disk,
-    cut_power,
     erase_disk,
     restore_disk,
     start_nodes,

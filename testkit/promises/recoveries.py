@@ -11,14 +11,13 @@ from dataclasses import dataclass
 from functools import partial
 from itertools import pairwise
 
-from cluster import Node
+from cluster import Node, cut_power
 from history import CELLS
 from scenario import (
     LOAD_SECONDS,
     SERVICE_TIMEOUT_SECONDS,
     Scenario,
     Testbed,
-    cut_power,
     erase_disk,
     fetch_cluster_id,
     start_nodes,

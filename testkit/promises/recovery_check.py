@@ -15,6 +15,7 @@ import duplicates
 import reboots
 import recoveries
 import replays
+from bulk_load import API_CHECKS, KAFKA_CHECKS, ApiLoad, KafkaLoad
 from checker import check_history, find_missing_checks
 from cluster import ClusterLauncher
 from history import CELLS, Fault, History
@@ -41,7 +42,7 @@ GROUPS = {
     "recoveries": recoveries.LOSSLESS_SCENARIOS,
     "losses": LOSSY_SCENARIOS,
 }
-REQUIRED_CHECKS = ["sequence reads", "sequence counts", "marker removal", "service"]
+REQUIRED_CHECKS = ["sequence reads", "sequence counts", "marker removal", "service", *API_CHECKS, *KAFKA_CHECKS]
 MAX_PRINTED_VIOLATIONS = 20
 
 
@@ -60,6 +61,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--base-port", type=int, required=True, help="the first of about 100 ports")
     parser.add_argument("--kafka-class-path", required=True, help="the jars of a Kafka broker")
     parser.add_argument("--nodes", type=int, default=3, help="at least 3 (default: %(default)s)")
+    parser.add_argument("--ext4", action="store_true", help="a reboot drops the writes without an fsync; needs root")
     parser.add_argument("--program", type=Path, default=CHECKOUT / "bin" / "orthant")
     parser.add_argument("--upgrade-from", type=Path, help="the program of a release that writes the first data")
     parser.add_argument("--lose-node-in-upgrade", action="store_true", help="continue with orthant recover and a seek")
@@ -121,14 +123,20 @@ def run_scenarios(arguments: argparse.Namespace, session: Session, is_lossless: 
     """Returns the first ID of each range at the end."""
     directory = arguments.work_dir.resolve()
     launcher = ClusterLauncher(
-        arguments.upgrade_from or arguments.program, directory, arguments.base_port + 2, "integer"
+        arguments.upgrade_from or arguments.program,
+        directory,
+        arguments.base_port + 2,
+        "integer",
+        "ext4" if arguments.ext4 else None,
     )
     with ExitStack() as stack, session.history.record_timeout():
         broker = stack.enter_context(start_broker(arguments.kafka_class_path, directory, arguments.base_port))
         cluster = stack.enter_context(launcher.start_cluster(arguments.nodes))
         consumers = [Consumer(broker, directory / f"consumer-{index}.log") for index in range(2)]
         workload = Workload(session)
-        testbed = Testbed(launcher, cluster, workload, Sequences(session, broker), consumers, arguments.program, stack)
+        sequences = Sequences(session, broker)
+        kafka_load = KafkaLoad(sequences.client, broker)
+        testbed = Testbed(launcher, cluster, workload, sequences, kafka_load, consumers, arguments.program, stack)
         stack.callback(testbed.stop_consumers, signal.SIGKILL)
         stack.callback(workload.stop_clients)
         testbed.route_clients(cluster.nodes)
@@ -140,6 +148,9 @@ def run_scenarios(arguments: argparse.Namespace, session: Session, is_lossless: 
             run_scenario(testbed, "upgrade", partial(upgrade_cluster, lost_count=int(arguments.lose_node_in_upgrade)))
         if is_lossless:
             start_importing_clients(workload)
+        # Earlier releases have no values.
+        ApiLoad(sequences.client).start_clients(workload)
+        kafka_load.start_clients(workload)
         for name, scenario in arguments.scenarios:
             run_scenario(testbed, name, scenario)
         workload.stop_clients()
@@ -147,6 +158,7 @@ def run_scenarios(arguments: argparse.Namespace, session: Session, is_lossless: 
             workload.read_final_state()
         for url in session.urls:
             testbed.sequences.read_everything(url)
+        kafka_load.check_final_values()
         ranges = send_until_success(session.urls[0], "/v1/ranges").parse_json()["ranges"]
         return sorted(entry["from_id"] for entry in ranges)
     return []
@@ -166,8 +178,6 @@ def print_report(history: History, check_counts: Counter[str], violations: list[
 def main() -> int:
     arguments = parse_arguments()
     arguments.work_dir.mkdir(parents=True)
-    # The proxies share the interpreter with the clients.
-    sys.setswitchinterval(0.0005)
     signal.signal(signal.SIGTERM, lambda *_: sys.exit(1))
     session = Session([], f"check-{secrets.token_hex(3)}/")
     history = session.history

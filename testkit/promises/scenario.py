@@ -11,11 +11,13 @@ from dataclasses import dataclass, field
 from itertools import product
 from pathlib import Path
 
+from bulk_load import KafkaLoad
 from cluster import Cluster, ClusterLauncher, Node
 from history import CELLS, AcceptedLoss, Comparison
 from kafka import SESSION_TIMEOUT_SECONDS, Consumer
 from sequences import Sequences
 from transport import send_request, send_until_success, wait_until
+from volumes import sync_volume
 from workload import Workload
 
 # Long enough that a slow machine is not taken for a cluster that waits for an operator.
@@ -30,6 +32,7 @@ class Testbed:
     cluster: Cluster
     workload: Workload
     sequences: Sequences
+    kafka_load: KafkaLoad
     # Only the last consumer gets faults, so that the first runs through everything.
     consumers: list[Consumer]
     # The program under test. Before an upgrade, the cluster runs another.
@@ -49,10 +52,10 @@ class Testbed:
 
     def cut_links(self, first: list[Node], second: list[Node]) -> None:
         links = {(one.name, other.name) for one, other in product(first, second)}
-        self.cluster.network.cuts = links | {(receiver, sender) for sender, receiver in links}
+        self.cluster.network.set_cuts(links | {(receiver, sender) for sender, receiver in links})
 
     def heal_links(self) -> None:
-        self.cluster.network.cuts = set()
+        self.cluster.network.set_cuts(set())
 
     def expect_service(self, nodes: list[Node], situation: str) -> None:
         """All ranges must take a write and a count through each of the nodes."""
@@ -100,6 +103,7 @@ class Testbed:
                 print(time.strftime("%T"), f"  {lost_count} acknowledged steps lost in {len(cells)} cells", flush=True)
                 self.workload.session.history.coverage_counts["accepted loss of a step"] += lost_count
                 self.sequences.read_everything()
+                self.kafka_load.wait_for_records()
                 for sequence in self.sequences.kafka:
                     sequence.removed_steps |= dict.fromkeys(cells, 0)
                 self.workload.session.history.record_coverage("replay")
@@ -132,15 +136,6 @@ class Testbed:
 
 # Takes the nodes in random order, and returns with all nodes started.
 Scenario = Callable[[Testbed, list[Node]], None]
-
-
-def cut_power(nodes: list[Node]) -> None:
-    """Unlike a real power loss, this keeps the writes that were not fsynced."""
-    for node in nodes:
-        node.send_signal(signal.SIGKILL)
-    for node in nodes:
-        node.kill_process()
-        node.delete_shared_memory()
 
 
 def stop_orderly(nodes: list[Node]) -> None:
@@ -176,6 +171,7 @@ def fetch_cluster_id(node: Node) -> str:
 
 def erase_disk(node: Node) -> None:
     shutil.rmtree(node.data_directory)
+    sync_volume(node.volume)
 
 
 def copy_disk(node: Node) -> Path:
@@ -186,9 +182,11 @@ def copy_disk(node: Node) -> Path:
     time.sleep(0.5)
     shutil.copytree(node.data_directory, copy)
     node.send_signal(signal.SIGCONT)
+    sync_volume(node.volume)
     return copy
 
 
 def restore_disk(node: Node, copy: Path) -> None:
     erase_disk(node)
     copy.rename(node.data_directory)
+    sync_volume(node.volume)

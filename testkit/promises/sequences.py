@@ -9,7 +9,7 @@ from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 
 from history import CELLS, MarkerRemoval, Runs, SequenceProgress, SequenceRead, classify_outcomes
-from kafka import PARTITION_COUNT, KafkaBroker
+from kafka import SEQUENCE_PARTITIONS, KafkaBroker
 from roaring import CHUNK_SIZE, decode_roaring64
 from sequence_checker import LEDGER_REGION, MARKER_REGION, REGION_SIZE, TOKEN_REGION, find_update_count
 from transport import Response, send_request, wait_until
@@ -151,8 +151,8 @@ class KafkaSequence:
             self.step += 1
             self.record_progress(2 * self.step, is_acknowledged=False)
             regions = LEDGER_REGION, TOKEN_REGION, MARKER_REGION
-            for update in build_updates(self.tag, dict.fromkeys(CELLS, self.step), regions):
-                self.broker.produce_record(self.partition, update)
+            updates = build_updates(self.tag, dict.fromkeys(CELLS, self.step), regions)
+            self.broker.produce_records(self.partition, updates)
 
     def remove_markers(self) -> None:
         """Removes the markers whose records a cell has applied."""
@@ -178,7 +178,7 @@ class Sequences:
         self.client = SequenceClient(session)
         self.broker = broker
         self.api = [ApiSequence(self.client, index) for index in range(API_WRITER_COUNT)]
-        self.kafka = [KafkaSequence(self.client, broker, partition) for partition in range(PARTITION_COUNT)]
+        self.kafka = [KafkaSequence(self.client, broker, partition) for partition in SEQUENCE_PARTITIONS]
 
     def produce_step(self) -> None:
         random.choice(self.kafka).write_step()
@@ -187,8 +187,9 @@ class Sequences:
         random.choice(self.kafka).remove_markers()
 
     def record_commits(self) -> None:
-        for sequence, offset in zip(self.kafka, self.broker.fetch_commits(), strict=True):
-            sequence.record_progress(offset, is_acknowledged=True)
+        offsets = self.broker.fetch_commits()
+        for sequence in self.kafka:
+            sequence.record_progress(offsets[sequence.partition], is_acknowledged=True)
 
     def read_anything(self) -> None:
         if random.random() < 0.5:

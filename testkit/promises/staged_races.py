@@ -44,8 +44,8 @@ class StagedRaces:
             try:
                 race(*self.create_range())
             finally:
-                self.network.cuts = set()
-                self.network.delays = {}
+                self.network.set_cuts(set())
+                self.network.set_delays({})
             self.cluster.wait_for_recovery()
 
     def create_range(self) -> list[Node]:
@@ -70,9 +70,9 @@ class StagedRaces:
             for offset in range(IDS_PER_CHUNK)
         ]
         links = {(leader.node_id, node.node_id) for node in (follower, *others)}
-        self.network.delays = dict.fromkeys(links, LINK_DELAY_SECONDS)
+        self.network.set_delays(dict.fromkeys(links, LINK_DELAY_SECONDS))
         self.add_users(leader.url, user_ids)
-        self.network.cuts = links
+        self.network.set_cuts(links)
         self.compare_count("exactness", self.count_users(follower.url), len(user_ids))
 
     def deliver_parent_after_right_half(self, leader: Node, follower: Node, *others: Node) -> None:
@@ -84,7 +84,7 @@ class StagedRaces:
         right_half = {"from_id": right_id, "to_id": right_id + CHUNK_SIZE}
         # With a short timeout, the administration does not wait for a controller that is behind a cut link.
         options = {"timeout_ms": 1000}
-        self.network.cuts = {(node.node_id, coordinator.node_id) for node in (leader, follower)}
+        self.network.set_cuts({(node.node_id, coordinator.node_id) for node in (leader, follower)})
         with ThreadPoolExecutor(1) as executor:
             count = executor.submit(self.count_users, coordinator.url)
             time.sleep(0.1)
@@ -95,7 +95,7 @@ class StagedRaces:
             # This count tells the coordinator the new route, and the first one retries within 0.1 s.
             send_request(coordinator.url, "/v1/count", {"expression": "ALL", **right_half, "timeout_ms": 300})
             time.sleep(0.3)
-            self.network.cuts = {(follower.node_id, coordinator.node_id)}
+            self.network.set_cuts({(follower.node_id, coordinator.node_id)})
             self.compare_count("no double counting", count.result(), 2)
 
     def restore_block_snapshot(self, leader: Node, restored: Node, laggard: Node, *_: Node) -> None:
@@ -107,7 +107,7 @@ class StagedRaces:
         restored.send_signal(signal.SIGCONT)
         self.add_users(leader.url, [self.first_id + 1])
         time.sleep(WITNESS_SECONDS)
-        self.network.cuts = {(leader.node_id, laggard.node_id)}
+        self.network.set_cuts({(leader.node_id, laggard.node_id)})
         self.add_users(leader.url, [self.first_id + 2])
         restored.kill_process()
         leader.kill_process()
@@ -121,7 +121,7 @@ class StagedRaces:
 
     def erase_log_end(self, leader: Node, damaged: Node, laggard: Node, *others: Node) -> None:
         """A follower's log loses its last batches, of which only the stopped leader has heard."""
-        self.network.cuts = {(damaged.node_id, node.node_id) for node in others}
+        self.network.set_cuts({(damaged.node_id, node.node_id) for node in others})
         laggard.kill_process()
         time.sleep(0.2)
         damaged.send_signal(signal.SIGSTOP)
@@ -146,7 +146,7 @@ class StagedRaces:
         while time.monotonic() < deadline:
             self.compare_count("durability", self.count_users(laggard.url), expected_count)
             time.sleep(0.2)
-        self.network.cuts = set()
+        self.network.set_cuts(set())
         leader.start_process()
         self.cluster.wait_for_recovery()
         self.compare_count("durability", self.count_users(laggard.url), expected_count)

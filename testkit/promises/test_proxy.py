@@ -15,4 +15,4 @@ class NetworkTest(unittest.TestCase):
             mock.patch.dict(os.environ, PATH=empty_directory),
             self.assertRaisesRegex(SystemExit, "install iproute2"),  # noqa: PT027
         ):
-            Network(dict)
+            Network()

@@ -58,27 +58,29 @@ class TokenCheck:
             self.tokens_by_name[name] = response.parse_json()["token"]
             wait_until(partial(self.is_accepted_everywhere, name), PROPAGATION_TIMEOUT_SECONDS, f"the token {name}")
 
-        self.cluster.network.cuts = {
-            (sender.node_id, receiver.node_id)
-            for sender, receiver in permutations(self.cluster.nodes, 2)
-            if (sender in minority) != (receiver in minority)
-        }
+        self.cluster.network.set_cuts(
+            {
+                (sender.node_id, receiver.node_id)
+                for sender, receiver in permutations(self.cluster.nodes, 2)
+                if (sender in minority) != (receiver in minority)
+            }
+        )
         response = send_until_success(coordinator.url, "/v1/admin/tokens/revoke", {"name": "cut-off"})
         pending_ids = response.parse_json().get("pending_node_ids", [])
         minority_ids = sorted(node.node_id for node in minority)
         self.history.record_comparison("revocation", "pending_node_ids", response, pending_ids, minority_ids)
-        self.cluster.network.cuts = set()
+        self.cluster.network.set_cuts(set())
         self.cluster.wait_for_recovery()
 
         stopped = others[-1]
         stopped.kill_process()
         send_until_success(coordinator.url, "/v1/admin/tokens/revoke", {"name": "down"})
-        self.cluster.network.delays = {
-            (node.node_id, stopped.node_id): LINK_DELAY_SECONDS for node in self.cluster.nodes
-        }
+        self.cluster.network.set_delays(
+            {(node.node_id, stopped.node_id): LINK_DELAY_SECONDS for node in self.cluster.nodes}
+        )
         stopped.start_process()
         wait_until(partial(self.use_revoked_token, "down", stopped), START_TIMEOUT_SECONDS, f"{stopped.url} to answer")
-        self.cluster.network.delays = {}
+        self.cluster.network.set_delays({})
         self.cluster.wait_for_recovery()
 
     def change_token(self, valid_names: list[str]) -> None:

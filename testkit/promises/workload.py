@@ -72,7 +72,7 @@ class Workload:
             self.start_loop(self.read_anything, 0.03)
         self.start_loop(self.reader.reload_constant, 1)
 
-    def start_loop(self, action: Callable[[], None], pause_seconds: float) -> None:
+    def start_loop(self, action: Callable[[], object], pause_seconds: float) -> None:
         self.threads.append(self.session.start_loop(action, pause_seconds))
 
     def write_and_read(self, writer: RegisterWriter) -> None:

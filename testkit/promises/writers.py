@@ -67,7 +67,7 @@ class Session:
     def send_to_any_node(self, path: str, body: object = None) -> Response:
         return send_request(random.choice(self.urls), path, body)
 
-    def start_loop(self, action: Callable[[], None], pause_seconds: float) -> threading.Thread:
+    def start_loop(self, action: Callable[[], object], pause_seconds: float) -> threading.Thread:
         """Repeats the action until stop_event is set."""
 
         def run_loop() -> None:
