@@ -85,7 +85,6 @@ def start_clients(testbed: Testbed, is_lossless: bool) -> None:
     for sequence in sequences.api:
         workload.start_loop(sequence.write_step, 0.05)
     workload.start_loop(sequences.produce_step, 0.05)
-    workload.start_loop(sequences.remove_markers, 0.1)
     workload.start_loop(sequences.record_commits, 0.5)
     workload.start_loop(sequences.read_anything, 0.1)
     workload.start_loop(sequences.read_anything, 0.1)
@@ -141,6 +140,8 @@ def run_scenarios(arguments: argparse.Namespace, session: Session, is_lossless: 
         stack.callback(workload.stop_clients)
         testbed.route_clients(cluster.nodes)
         start_clients(testbed, is_lossless)
+        if not arguments.upgrade_from:
+            testbed.start_marker_removal()
         time.sleep(LOAD_SECONDS)
         # A consumer exits if it reaches no node at its start.
         testbed.sequences.read_everything()

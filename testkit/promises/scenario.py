@@ -116,6 +116,9 @@ class Testbed:
         for consumer in self.consumers:
             consumer.start_process(self.cluster.program, [node.url for node in self.cluster.nodes])
 
+    def start_marker_removal(self) -> None:
+        self.workload.start_loop(self.sequences.remove_markers, 0.1)
+
     def stop_consumers(self, signal_number: int) -> None:
         for consumer in self.consumers:
             consumer.stop_process(signal_number)

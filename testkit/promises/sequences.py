@@ -154,9 +154,8 @@ class KafkaSequence:
             updates = build_updates(self.tag, dict.fromkeys(CELLS, self.step), regions)
             self.broker.produce_records(self.partition, updates)
 
-    def remove_markers(self) -> None:
-        """Removes the markers whose records a cell has applied."""
-        cell = random.choice(CELLS)
+    def remove_markers(self, cell: int) -> None:
+        """Removes the markers whose records the cell has applied."""
         with self.lock:
             last_step = (self.client.read_update_counts(self.tag, cell).get(cell, 0) + 1) // 2
             if steps := range(self.removed_steps[cell] + 1, last_step + 1):
@@ -184,7 +183,7 @@ class Sequences:
         random.choice(self.kafka).write_step()
 
     def remove_markers(self) -> None:
-        random.choice(self.kafka).remove_markers()
+        random.choice(self.kafka).remove_markers(random.choice(CELLS))
 
     def record_commits(self) -> None:
         offsets = self.broker.fetch_commits()

@@ -3,8 +3,10 @@
 import signal
 import subprocess
 import time
+from itertools import product
 
 from cluster import Node
+from history import CELLS
 from kafka import TOPIC
 from recoveries import RecoverCommand, bring_back_nodes
 from scenario import LOAD_SECONDS, Testbed, start_nodes, stop_orderly
@@ -17,8 +19,10 @@ def upgrade_cluster(testbed: Testbed, nodes: list[Node], lost_count: int) -> Non
     with testbed.consumer_lock:
         testbed.cluster.wait_for_recovery()
         testbed.stop_consumers(signal.SIGTERM)
-        # The markers of the last records are removed, so that a repetition of those records shows.
-        time.sleep(2 * LOAD_SECONDS)
+        # Release 0.1.0 may repeat records after a rebalance, so the removal of markers begins only now.
+        for sequence, cell in product(testbed.sequences.kafka, CELLS):
+            sequence.remove_markers(cell)
+        testbed.start_marker_removal()
         stop_orderly(nodes)
         testbed.launcher.program = testbed.cluster.program = testbed.program
         for node in nodes:
