@@ -52,7 +52,7 @@ REUSE_METRICS = {
 REQUIRED_CHECKS = [
     *REUSE_METRICS,
     *("repeated count", "new count", "count of a definition", "aggregate", "histogram", "crosstab", "index", "lookup"),
-    "band",
+    *("band", "crosstab by prefixes"),
     *("assign", "put", "increment", "delete", "replace", "save", "drop by tag", "final state", "restore with erasures"),
 ]
 
@@ -90,6 +90,7 @@ def check_state(writer: AudienceWriter, state: State, kind: str, url: str) -> No
         partial(reader.check_tag_sizes, state, kind, url),
         *(partial(reader.check_count, state, audience, kind, url) for audience in reader.audiences),
         *[partial(reader.check_aggregate, state, kind, url)] * FINAL_CHECK_COUNT,
+        partial(reader.check_crosstab, state, kind, url),
         *(partial(reader.check_user, state, index, kind, url) for index in indexes),
     ]:
         wait_until(check, RECOVERY_TIMEOUT_SECONDS, f"a read through {url}")

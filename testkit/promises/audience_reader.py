@@ -24,6 +24,7 @@ from writers import Session
 
 REPEATED_TEXT_COUNT = 16
 BAND_COUNT = 16
+SUM_SAMPLE_SIZE = 30
 TIMEOUT_MS = 3000
 
 
@@ -128,6 +129,36 @@ class AudienceReader:
             "maximum": find_extreme(digits, users, is_maximum=True) if users else None,
         }
         return self.check_query(kind, "/v1/aggregate", {**audience.build_query(), "value": measure.text}, expected, url)
+
+    def check_crosstab(self, state: State, kind: str = "crosstab by prefixes", url: str | None = None) -> bool:
+        """Compares all counts, and a sample of the sums."""
+        audience, measure = random.choice(self.audiences), draw_measure(self.prefix)
+        families = random.sample(("age:", "device:", "interest:"), 2)
+        body = audience.build_query() | {"dimensions": [{"prefix": self.prefix + family} for family in families]}
+        if has_sums := random.random() < 0.5:
+            body["value"] = measure.text
+        if response := self.send_query("/v1/crosstab", body, url):
+            report, users = response.parse_json(), audience.expression.evaluate(state)
+            rows, columns = (
+                [users & state.get_members(label.removeprefix(self.prefix)) for label in labels]
+                for labels in report["labels"]
+            )
+            cells = [row & column for row, column in product(rows, columns)]
+            expected_counts = [cell.bit_count() for cell in cells]
+            wrong_indexes = [
+                index
+                for index, pair in enumerate(zip(report["counts"], expected_counts, strict=True))
+                if pair[0] != pair[1]
+            ]
+            if has_sums:
+                digits = measure.get_digits(state)
+                wrong_indexes += [
+                    index
+                    for index in random.sample(range(len(cells)), SUM_SAMPLE_SIZE)
+                    if parse_cents(report["sums"][index]) != compute_total(digits, cells[index])
+                ]
+            self.session.history.record_comparison(kind, f"wrong cells of {body!s:.300}", response, wrong_indexes, [])
+        return response is not None
 
     def check_user(self, state: State, index: int, kind: str = "lookup", url: str | None = None) -> bool:
         user = 1 << index

@@ -86,7 +86,9 @@ class AudienceWriter(PopulationWriter):
         reader, draw = self.audience_reader, random.random()
         if draw < 0.3:
             reader.check_aggregate(self.state)
-        elif draw < 0.6:
+        elif draw < 0.45:
+            reader.check_crosstab(self.state)
+        elif draw < 0.7:
             reader.check_user(self.state, random.choice(self.hot_indexes))
         elif self.definition:
             reader.check_count(self.state, Audience(self.definition, 31), "count of a definition")

@@ -110,6 +110,7 @@ def run_scenario(testbed: Testbed, name: str, scenario: Scenario) -> None:
     testbed.route_clients(testbed.cluster.nodes)
     testbed.expect_service(testbed.cluster.nodes, f"at the end of {name}")
     testbed.wait_for_stable_cluster()
+    testbed.expect_tag_operations(f"after {name}")
     with testbed.consumer_lock:
         consumer = testbed.consumers[0]
         testbed.record_comparison("errors", f"exit code of the consumer after {name}", consumer.get_exit_code(), None)

@@ -71,6 +71,21 @@ class Testbed:
             raise TimeoutError(f"no service {situation}: {error}") from None
         print(time.strftime("%T"), f"  service {situation} after {time.monotonic() - start_time:.1f} s", flush=True)
 
+    def expect_tag_operations(self, situation: str) -> None:
+        """A save, a replace and a drop must each reach all ranges, also if some have lost earlier ones."""
+        url, prefix = self.cluster.nodes[0].url, self.workload.session.prefix
+        tag = prefix + "probe-copy"
+        user_ids = "".join(f"{cell + offset}\n" for cell in CELLS for offset in (1000, 1001)).encode()
+        for path, body, expected_count in (
+            ("/v1/tags/save", {"tag": tag, "expression": prefix + "probe"}, len(CELLS)),
+            (f"/v1/import?format=ids&mode=replace&tag={tag}", user_ids, 2 * len(CELLS)),
+            ("/v1/tags/drop", {"tag": tag}, 0),
+        ):
+            send_until_success(url, path, body, SERVICE_TIMEOUT_SECONDS)
+            query = {"expression": tag, "allow_unknown_tags": True}
+            count = send_until_success(url, "/v1/count", query, SERVICE_TIMEOUT_SECONDS).parse_json()["count"]
+            self.record_comparison("tag operations", f"count after {path} {situation}", count, expected_count)
+
     def wait_for_stable_cluster(self) -> None:
         self.route_clients(self.cluster.nodes)
         self.cluster.wait_for_recovery()
