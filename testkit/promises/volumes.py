@@ -63,3 +63,10 @@ def drop_unsynced_writes(volumes: list[Path]) -> None:
     for volume in volumes:
         subprocess.run(["umount", volume], check=True)
         mount_image(volume)
+        try:
+            (volume / "probe").touch()
+        except OSError as error:
+            # The kernel then mounts the file system that is shut down again.
+            raise RuntimeError(
+                f"another mount namespace holds {volume}; run the check under `unshare --mount`"
+            ) from error
