@@ -107,6 +107,24 @@ class RebuildUnderLoadTest extends AdmissionFixture {
         simulation.waitUntil(() -> isInSyncWith("n1") || isInSyncWith("n2"), TIMEOUT);
     }
 
+    @Test
+    void spilledEntriesLeaveAsMuchSpareDiskSpaceAsTheyTake() {
+        startRebuild();
+        simulation.getNetwork().setBandwidth("n1", "n3", 1_000_000);
+        long maxSpilledMib = 0;
+        for (int step = 0; step < 400; step++) {
+            // Bulk writes need as much free space as the heap has, so 20 MiB are spare.
+            getDisk("n1")
+                    .setFreeBytes(LARGER_HEAP_BYTES + (20 << 20) - getDisk("n1").getOpenDeletedBytes());
+            sendUpdate();
+            maxSpilledMib = Math.max(maxSpilledMib, getSpilledMib());
+        }
+
+        assertThat(refusalCount).isZero();
+        // The free space is read once a second, in which 2 MB arrive.
+        assertThat(maxSpilledMib).isBetween(6L, 12L);
+    }
+
     private long getSpilledMib() {
         return getDisk("n1").getOpenDeletedBytes() >> 20;
     }

@@ -100,6 +100,15 @@ public final class Checkpointer {
                 startCheckpoint(replica, false);
             }
         }
+        // On a node that lags, the excess never ends, and the log would grow until the disk is full.
+        for (Replica replica : host.getReplicas()) {
+            if (hasFreeSlot()
+                    && host.getStore().isOverdue(replica.getPersistence().getImageFileNumber())
+                    && isEligible(replica)
+                    && hasUnsavedEntries(replica)) {
+                startCheckpoint(replica, false);
+            }
+        }
         while (excessBytes > 0 && hasFreeSlot()) {
             Replica largest = host.getReplicas().stream()
                     .filter(replica -> isEligible(replica) && hasUnsavedEntries(replica))

@@ -195,7 +195,13 @@ public final class LogHolds {
         if (fileCount >= MAX_FILE_COUNT) {
             return fileCount + " files of entries are open";
         }
-        return memory.getDiskSpace().hasSpareSpaceFor(unwrittenBytes + addedBytes) ? null : "the disk is low";
+        // All spills together take at most half of the spare space, since checkpoints need the rest.
+        long spilledBytes = streamSpills()
+                .mapToLong(spill -> spill.getBytesBetween(0, Long.MAX_VALUE))
+                .sum();
+        return memory.getDiskSpace().hasSpareSpaceFor(spilledBytes + addedBytes)
+                ? null
+                : "such entries would take over half of the spare disk space";
     }
 
     private static void abortSpill(Recipient recipient, Hold hold, String reason) {

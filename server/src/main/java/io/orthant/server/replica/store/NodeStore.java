@@ -100,6 +100,11 @@ public final class NodeStore implements WriteAheadLog.Owner {
         return fileNumber <= log.getFileNumber() - MAX_LOG_FILE_COUNT;
     }
 
+    /** Returns whether an image in that file keeps twice as many log files as {@link #isPinningLog} allows. */
+    public boolean isOverdue(long fileNumber) {
+        return fileNumber <= log.getFileNumber() - 2 * MAX_LOG_FILE_COUNT;
+    }
+
     void appendRecord(Record logRecord, Runnable onDurable) {
         log.append(logRecord, () -> {
             diskIdentity.setDurableSequence(log.getDurableSequence());
