@@ -180,6 +180,11 @@ public final class FailureDetector {
         return isStopped(nodeId) ? Reachability.UNREACHABLE : Reachability.UNKNOWN;
     }
 
+    /** Opens the connection to the node, or keeps it open. The reply may wait for a handshake, so it is not timed. */
+    void sendKeepalive(String nodeId, Transport.Lane lane) {
+        transport.send(nodeId, lane, new Ping(NEVER));
+    }
+
     /** Probes a node that is later than its peers. */
     public void probeLateNode(String nodeId, long requestAgeNanos) {
         sendProbe(nodeId, getPeer(nodeId), getProbeGapNanos(requestAgeNanos));
@@ -237,6 +242,9 @@ public final class FailureDetector {
 
     private void handlePong(String sender, Pong pong) {
         recordMessage(sender);
+        if (pong.sentNanos() == NEVER) {
+            return;
+        }
         Peer peer = getPeer(sender);
         long roundTripNanos = peer.lastHeardNanos - pong.sentNanos();
         peer.roundTripNanos = roundTripNanos;

@@ -13,9 +13,9 @@ public interface Transport {
 
     /** Each lane has its own connection, so that large transfers do not delay small messages. */
     enum Lane {
-        /** Counts and other small messages. */
+        /** Counts, updates on their way to a relay, and other small messages. */
         INTERACTIVE,
-        /** Raft traffic and writes. */
+        /** Raft traffic, and writes on their way to a leader. */
         REPLICATION,
         /** Snapshot chunks, export blocks and other large transfers. */
         BULK

@@ -60,6 +60,9 @@ final class OverloadCommand implements Runnable {
     @Option(names = "--pairs", description = "The pairs per update, or 0 for four per range.")
     private int pairsPerUpdate;
 
+    @Option(names = "--cut-zone", description = "The zone, from 0 to 2, that is cut off before the last phase, or -1.")
+    private int cutZoneIndex = -1;
+
     @Option(names = "--window", description = "The seconds per row.")
     private int windowSeconds = 5;
 
@@ -74,7 +77,11 @@ final class OverloadCommand implements Runnable {
             run.setPairsPerUpdate(pairsPerUpdate);
         }
         System.out.println(OverloadRun.HEADER);
-        for (Phase phase : phases) {
+        for (int index = 0; index < phases.size(); index++) {
+            Phase phase = phases.get(index);
+            if (cutZoneIndex >= 0 && index == phases.size() - 1) {
+                run.cutZone(cutZoneIndex);
+            }
             for (int second = 0; second < phase.seconds; second += windowSeconds) {
                 int seconds = Math.min(windowSeconds, phase.seconds - second);
                 System.out.println(run.measureWindow(seconds, phase.countsPerSecond, phase.updatesPerSecond)

@@ -110,6 +110,13 @@ final class OverloadRun {
         load.setPairsPerUpdate(pairCount);
     }
 
+    /** Cuts off the nodes of a zone, which then get no requests. */
+    void cutZone(int zoneIndex) {
+        List<SimulatedNode> nodes = load.listZone(zoneIndex);
+        load.excludeEntryNodes(nodes);
+        nodes.forEach(node -> simulation.getNetwork().isolateNode(node.getNodeId()));
+    }
+
     MessageCostMeter getMessages() {
         return messages;
     }

@@ -349,7 +349,11 @@ class UpdateAdmissionTest {
         entries = List.of(cluster.coordinators.get("n0"));
         simulation.getNetwork().isolateNode("n0");
         Set<String> peerNodeIds = new HashSet<>();
-        simulation.getNetwork().setObserver((_, receiverNodeId, _, _, _) -> peerNodeIds.add(receiverNodeId));
+        simulation.getNetwork().setObserver((senderNodeId, receiverNodeId, _, _, _) -> {
+            if (senderNodeId.equals("n0")) {
+                peerNodeIds.add(receiverNodeId);
+            }
+        });
 
         Outcomes outcomes = scheduleLoad(0, 1, 1, LongStream.range(0, 200).toArray());
         simulation.runFor(Duration.ofSeconds(6));

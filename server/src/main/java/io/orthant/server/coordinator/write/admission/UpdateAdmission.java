@@ -25,6 +25,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -75,6 +76,9 @@ public final class UpdateAdmission {
     /** As the arbiter, oldest first. */
     private final LinkedHashMap<Long, SharedTicket> sharedTickets = new LinkedHashMap<>();
 
+    private List<String> silentRelayIds = List.of();
+    private long nextProbeNanos;
+
     /** Those of the last request that the arbiter has answered. */
     private volatile List<IdInterval> arbiterFullIntervals = List.of();
 
@@ -91,6 +95,7 @@ public final class UpdateAdmission {
         loop = environment.loop();
         arbiterFullEndNanos = loop.getNanoTime();
         parsingOverloadEndNanos = arbiterFullEndNanos;
+        nextProbeNanos = arbiterFullEndNanos;
         localQueue = new AdmissionQueue(
                 loop,
                 () -> Math.clamp(
@@ -120,6 +125,7 @@ public final class UpdateAdmission {
         transport.register(PermitReply.class, (nodeId, reply) -> {
             peers.recordMessage(nodeId);
             arbiterFullEndNanos = loop.getNanoTime() + (reply.isFull() ? ARBITER_FULL_NANOS : 0);
+            relays.recordSilentRelays(Objects.requireNonNullElse(reply.silentRelayIds(), List.of()));
             RemotePermit permit = unansweredPermits.remove(reply.permitId());
             if (permit != null) {
                 arbiterFullIntervals = permit.request.getFootprint().intervals();
@@ -203,6 +209,10 @@ public final class UpdateAdmission {
     }
 
     private void handleRequest(String nodeId, PermitRequest request) {
+        if (loop.getNanoTime() - nextProbeNanos >= 0) {
+            nextProbeNanos = loop.getNanoTime() + PeerMonitor.CHECK_PERIOD_NANOS;
+            silentRelayIds = relays.probeRelays();
+        }
         while (!sharedTickets.isEmpty()
                 && sharedTickets.firstEntry().getValue().ticket.hasEnded()) {
             sharedTickets.pollFirstEntry();
@@ -219,7 +229,8 @@ public final class UpdateAdmission {
                             new PermitReply(
                                     request.permitId(),
                                     permit == null ? null : permit.getGrant(),
-                                    sharedQueue.isFull())));
+                                    sharedQueue.isFull(),
+                                    silentRelayIds)));
             sharedTickets.put(request.permitId(), new SharedTicket(nodeId, ticket));
         }
     }

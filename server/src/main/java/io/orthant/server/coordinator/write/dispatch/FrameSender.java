@@ -54,7 +54,7 @@ final class FrameSender {
     }
 
     void sendAttempt(Attempt attempt) {
-        if (attempt.part().getLane() == Lane.BULK) {
+        if (attempt.getLane() == Lane.BULK) {
             sendFrame(new Destination(attempt.nodeId(), Lane.BULK), List.of(attempt), List.of());
         } else {
             getBatch(attempt).attempts.add(attempt);
@@ -69,7 +69,7 @@ final class FrameSender {
     private Batch getBatch(Attempt attempt) {
         pacer.requestFlush();
         return pendingBatches.computeIfAbsent(
-                new Destination(attempt.nodeId(), attempt.part().getLane()),
+                new Destination(attempt.nodeId(), attempt.getLane()),
                 _ -> new Batch(new ArrayList<>(), new ArrayList<>()));
     }
 
@@ -109,7 +109,14 @@ final class FrameSender {
         }
         FrameStream stream = streams.computeIfAbsent(
                 destination, _ -> new FrameStream(environment.random().nextLong()));
-        WriteFrame frame = new WriteFrame(stream.id, stream.frameCount++, now, timeoutNanos, proposals, lateAttemptIds);
+        WriteFrame frame = new WriteFrame(
+                stream.id,
+                stream.frameCount++,
+                now,
+                timeoutNanos,
+                proposals,
+                lateAttemptIds,
+                destination.lane() == Lane.INTERACTIVE ? Lane.INTERACTIVE : null);
         long deadlineNanos = lateAttemptIds.isEmpty() ? now + timeoutNanos : Transport.NO_DEADLINE;
         if (!transport.send(destination.nodeId(), destination.lane(), frame, deadlineNanos)) {
             attempts.forEach(unsentAttemptHandler);

@@ -7,9 +7,15 @@ import io.orthant.server.placement.cluster.Route;
 import io.orthant.server.placement.policy.CellRole;
 import io.orthant.server.placement.policy.NodeCells;
 import io.orthant.server.rpc.BypassBudget;
+import io.orthant.server.rpc.ConnectionKeeper;
+import io.orthant.server.rpc.ConnectionKeeper.Link;
 import io.orthant.server.runtime.EventLoop;
+import io.orthant.server.transport.Transport.Lane;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,6 +29,13 @@ public final class RelaySelector {
     /** Below this size a direct fan-out takes at most 3 ms, about what the extra hop would cost. */
     public static final int DEFAULT_MINIMUM_NODE_COUNT = 32;
 
+    /** Covers the retries of the update whose permit brought the report. */
+    private static final long SILENCE_REPORT_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+    /** Makes the arbiter ping each relay four times per second. */
+    private static final long MONITOR_AGE_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
+    private final EventLoop loop;
     private final ClusterView view;
     private final PeerMonitor peers;
     private final RoleEligibility eligibility;
@@ -31,8 +44,11 @@ public final class RelaySelector {
     private List<NodeInfo> nodes = List.of();
     private NodeCells cells;
     private List<List<String>> candidatesByCellIndex = List.of();
+    private List<String> reportedSilentNodeIds = List.of();
+    private long reportNanos;
 
     public RelaySelector(EventLoop loop, ClusterView view, PeerMonitor peers, int minimumNodeCount) {
+        this.loop = loop;
         this.view = view;
         this.peers = peers;
         eligibility = new RoleEligibility(loop, view);
@@ -53,6 +69,52 @@ public final class RelaySelector {
                 .filter(eligibility::isEligible)
                 .findFirst()
                 .orElse(null);
+    }
+
+    /** Returns the connections to relays and arbiters that {@code nodeId} needs as an entry node and as a leader. */
+    public List<Link> listLinks(String nodeId) {
+        if (!hasRelays()) {
+            return List.of();
+        }
+        List<String> ownRelays = candidatesByCellIndex.get(cells.getCellIndex(nodeId));
+        Stream<List<String>> arbiters =
+                Stream.of(ownRelays.reversed(), candidatesByCellIndex.getLast().reversed());
+        return Stream.concat(
+                        Stream.concat(candidatesByCellIndex.stream(), arbiters)
+                                .flatMap(candidates -> streamLinks(candidates, Lane.INTERACTIVE)),
+                        streamLinks(ownRelays, Lane.REPLICATION))
+                .distinct()
+                .toList();
+    }
+
+    private Stream<Link> streamLinks(List<String> candidates, Lane lane) {
+        return candidates.stream()
+                .filter(eligibility::isEligible)
+                .limit(ConnectionKeeper.CANDIDATES_PER_ROLE)
+                .map(candidate -> new Link(candidate, lane));
+    }
+
+    /**
+     * Pings the usual relays, and returns those that are silent. The arbiter does so for its entry nodes, each of which would
+     * otherwise delay an update to find out. In a large cluster that is every update, until the controller declares the relay down.
+     */
+    public List<String> probeRelays() {
+        List<String> silentNodeIds = new ArrayList<>();
+        for (List<String> candidates : hasRelays() ? candidatesByCellIndex : List.<List<String>>of()) {
+            candidates.stream().filter(eligibility::isEligible).findFirst().ifPresent(nodeId -> {
+                peers.pingNode(nodeId, MONITOR_AGE_NANOS);
+                if (peers.isSilent(nodeId, PeerMonitor.LONG_SILENCE_NANOS)) {
+                    silentNodeIds.add(nodeId);
+                }
+            });
+        }
+        return silentNodeIds;
+    }
+
+    /** Takes the result of an arbiter's {@link #probeRelays}. */
+    public void recordSilentRelays(List<String> nodeIds) {
+        reportedSilentNodeIds = nodeIds;
+        reportNanos = loop.getNanoTime();
     }
 
     /** Returns whether the cluster is large enough for relays. Precedes {@link #selectRelay} and {@link #findArbiter}. */
@@ -80,13 +142,17 @@ public final class RelaySelector {
                 if (peers.isSilent(
                         candidate, rank == 0 ? part.request.getMaxSilenceNanos() : PeerMonitor.LONG_SILENCE_NANOS)) {
                     peers.pingNode(candidate, 0);
-                } else if (!candidate.equals(part.failedRelayNodeId)) {
+                } else if (!candidate.equals(part.failedRelayNodeId) && !isReportedSilent(candidate)) {
                     return candidate;
                 }
                 rank++;
             }
         }
         return null;
+    }
+
+    private boolean isReportedSilent(String nodeId) {
+        return reportedSilentNodeIds.contains(nodeId) && loop.getNanoTime() - reportNanos < SILENCE_REPORT_NANOS;
     }
 
     int getCellIndex(Route route) {

@@ -294,8 +294,7 @@ public final class WriteDispatcher {
 
     private void handleUnsentAttempt(Attempt attempt) {
         if (takeAttempt(attempt.id()) != null && attempt.isCurrent()) {
-            boolean isCongested =
-                    transport.isCongested(attempt.nodeId(), attempt.part().getLane());
+            boolean isCongested = transport.isCongested(attempt.nodeId(), attempt.getLane());
             if (!isCongested) {
                 peers.recordDisconnect(attempt.nodeId());
             }

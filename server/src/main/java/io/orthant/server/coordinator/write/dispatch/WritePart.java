@@ -22,6 +22,14 @@ final class WritePart {
         boolean isCurrent() {
             return equals(part.attempt) && part.isOpen();
         }
+
+        /** A relay's frames share the connection of its pings, which halves the connections of a large cluster. */
+        Lane getLane() {
+            if (part.byteCount > WriteBudget.BULK_BYTES) {
+                return Lane.BULK;
+            }
+            return isRelayed && part.usesCellRelay ? Lane.INTERACTIVE : Lane.REPLICATION;
+        }
     }
 
     final WriteRequest request;
@@ -86,10 +94,6 @@ final class WritePart {
 
     int getByteCount() {
         return byteCount;
-    }
-
-    Lane getLane() {
-        return byteCount > WriteBudget.BULK_BYTES ? Lane.BULK : Lane.REPLICATION;
     }
 
     Write toWrite() {

@@ -1,10 +1,12 @@
 package io.orthant.server.coordinator.write.protocol;
 
 import io.orthant.bitmap.IdInterval;
+import io.orthant.server.codec.OptionalField;
 import io.orthant.server.replica.range.Outcome;
 import io.orthant.server.replica.range.RangeDescriptor;
 import io.orthant.server.replica.range.Write;
 import io.orthant.server.trace.StageTimes;
+import io.orthant.server.transport.Transport.Lane;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -28,6 +30,7 @@ public final class WriteMessages {
      * @param streamId random for each sender boot, receiver and lane; {@code frameNumber} counts the frames of a stream
      * @param sentNanos on the sender's clock; no proposal is awaited for longer than {@code timeoutNanos} from then
      * @param lateAttemptIds attempts of earlier frames; the receiver sends a {@link LostReply} for each that it is not working on
+     * @param replyLane null for {@link Lane#REPLICATION}
      */
     public record WriteFrame(
             long streamId,
@@ -35,7 +38,12 @@ public final class WriteMessages {
             long sentNanos,
             long timeoutNanos,
             List<Proposal> proposals,
-            List<Long> lateAttemptIds) {}
+            List<Long> lateAttemptIds,
+            @OptionalField(1) @Nullable Lane replyLane) {
+        public Lane getReplyLane() {
+            return replyLane == null ? Lane.REPLICATION : replyLane;
+        }
+    }
 
     /**
      * One attempt to apply a part.
@@ -77,8 +85,13 @@ public final class WriteMessages {
     /**
      * @param grant null for a refusal
      * @param isFull whether the arbiter would most likely refuse another update of the same ranges now
+     * @param silentRelayIds the usual relays that do not answer the arbiter
      */
-    public record PermitReply(long permitId, @Nullable Grant grant, boolean isFull) {}
+    public record PermitReply(
+            long permitId,
+            @Nullable Grant grant,
+            boolean isFull,
+            @OptionalField(1) @Nullable List<String> silentRelayIds) {}
 
     /**
      * The admission of an update.

@@ -107,7 +107,7 @@ public final class WriteService {
             }
         }
         if (!lostReplies.isEmpty()) {
-            transport.send(senderNodeId, Lane.REPLICATION, new WriteReplies(lostReplies, null));
+            transport.send(senderNodeId, frame.getReplyLane(), new WriteReplies(lostReplies, null));
         }
         if (!frame.proposals().isEmpty()
                 && duplicates
@@ -119,7 +119,8 @@ public final class WriteService {
         if (frame.proposals().isEmpty()) {
             return;
         }
-        FrameReplies replies = new FrameReplies(senderNodeId, frame.proposals().size());
+        FrameReplies replies = new FrameReplies(
+                senderNodeId, frame.getReplyLane(), frame.proposals().size());
         List<Proposal> proposals = new ArrayList<>(frame.proposals());
         proposals.removeIf(proposal -> !isWellFormed(senderNodeId, proposal.write()));
         boolean overlaps = !openAttemptIds.isEmpty();
@@ -259,6 +260,7 @@ public final class WriteService {
     /** Collects the replies to one frame, so that they usually return in one message. */
     private final class FrameReplies {
         private final String nodeId;
+        private final Lane lane;
         private final long arrivalNanos = loop.getNanoTime();
         private Trace lastTrace = Trace.DISABLED;
         private List<Reply> unsentReplies = new ArrayList<>();
@@ -266,7 +268,8 @@ public final class WriteService {
         private EventLoop.@Nullable Timer timer;
         private boolean isSendDue;
 
-        FrameReplies(String nodeId, int proposalCount) {
+        FrameReplies(String nodeId, Lane lane, int proposalCount) {
+            this.lane = lane;
             this.nodeId = nodeId;
             this.outstandingCount = proposalCount;
         }
@@ -293,10 +296,7 @@ public final class WriteService {
         private void sendReplies() {
             timer = null;
             isSendDue = false;
-            transport.send(
-                    nodeId,
-                    Lane.REPLICATION,
-                    new WriteReplies(unsentReplies, lastTrace.finishForReply(loop.getNanoTime())));
+            transport.send(nodeId, lane, new WriteReplies(unsentReplies, lastTrace.finishForReply(loop.getNanoTime())));
             unsentReplies.forEach(reply -> openAttemptIds.remove(reply.attemptId()));
             unsentReplies = new ArrayList<>();
         }
