@@ -15,3 +15,9 @@ the leader still took for live. It logged the promotion, which could not commit,
 
 A demoted member stays so while any voter reports it absent. The reporter withdraws that when the member answers its stop notice, or by its restart. An earlier promotion had
 no use, since it cannot commit without the reporter. `OrderlyStopScenarioTest.demotedVoterThatAnswersOnceAfterTheExitIsNotPromoted` fails without the fix.
+
+## A second delayed frame
+
+With another schedule, the same seed left six ranges waiting. n3 had been stopped in order, had restarted, and had then crashed. A frame of its first process arrived last, so n2 took that process
+for the current one. That had announced its stop, and a node that is only restarting is not demoted. A peer's current process is now that of its highest log position.
+`delayedFrameOfAStoppedProcessDoesNotHideAFurtherCrash` fails without that.

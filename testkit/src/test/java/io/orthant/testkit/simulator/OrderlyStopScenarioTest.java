@@ -6,6 +6,7 @@ import io.orthant.bitmap.IdInterval;
 import io.orthant.raft.Member;
 import io.orthant.server.placement.cluster.PlacementMessages.MoveDirective;
 import io.orthant.server.replica.ReplicaLogs;
+import io.orthant.server.replica.protocol.ReplicaMessages.RaftFrame;
 import io.orthant.server.replica.protocol.ReplicaMessages.SnapshotOffer;
 import io.orthant.server.replica.protocol.ReplicaMessages.StopNotice;
 import io.orthant.server.simulated.SimulatedNetwork.Interceptor;
@@ -181,6 +182,28 @@ class OrderlyStopScenarioTest {
         scenario.runForMillis(12_000);
         dropMessages(MoveDirective.class);
         killThirdVoter(0);
+
+        rebootOrderly("n2");
+
+        assertRangesServe();
+        scenario.healAndCheck();
+    }
+
+    /** The last frames of the first process arrive after the crash of the second. */
+    @Test
+    void delayedFrameOfAStoppedProcessDoesNotHideAFurtherCrash() {
+        long delayNanos = Duration.ofSeconds(9).toNanos();
+        scenario.simulation.getNetwork().setInterceptor((senderNodeId, _, message) -> switch (message) {
+            case MoveDirective _ -> Interceptor.DROP;
+            case RaftFrame _ when senderNodeId.equals("n3") -> delayNanos;
+            default -> 0;
+        });
+        scenario.runForMillis(2500);
+        stopOrderly(absentNode);
+        dropMessages(MoveDirective.class);
+        absentNode.start();
+        scenario.runForMillis(4000);
+        killThirdVoter(6000);
 
         rebootOrderly("n2");
 

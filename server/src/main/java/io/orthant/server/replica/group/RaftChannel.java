@@ -56,9 +56,9 @@ public final class RaftChannel {
         long receivedNanos = startNanos;
         long sentNanos = startNanos - REPLY_PERIOD_NANOS;
 
-        /** The process that sent the last frame. */
+        /** The newest that a frame has reported. It names the peer's current process. */
         @Nullable
-        Long runId;
+        DiskPosition position;
 
         /** The process that last announced an orderly stop. Its notice may arrive after the frames of its successor. */
         @Nullable
@@ -125,7 +125,7 @@ public final class RaftChannel {
 
     public boolean hasAnnouncedStop(String nodeId) {
         Peer peer = peers.computeIfAbsent(nodeId, Peer::new);
-        return peer.stoppingRunId != null && (peer.runId == null || peer.runId.equals(peer.stoppingRunId));
+        return peer.stoppingRunId != null && (peer.position == null || peer.position.runId() == peer.stoppingRunId);
     }
 
     public void setDegraded(boolean isDegraded) {
@@ -218,8 +218,10 @@ public final class RaftChannel {
         }
         store.getWitnesses().recordReport(senderNodeId, report);
         peer.receivedNanos = loop.getNanoTime();
-        if (report.position() != null) {
-            peer.runId = report.position().runId();
+        DiskPosition position = report.position();
+        // A frame of a stopped process may arrive after those of its successor.
+        if (position != null && (peer.position == null || !position.precedes(peer.position))) {
+            peer.position = position;
         }
         if (report.requestsReply() || peer.receivedNanos - peer.sentNanos > REPLY_PERIOD_NANOS) {
             sendFrame(peer);

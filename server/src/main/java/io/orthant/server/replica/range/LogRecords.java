@@ -37,6 +37,11 @@ public final class LogRecords {
 
     /** A durable batch of a node's log, with the identity under which it was written. */
     public record DiskPosition(Identity identity, long runId, long sequence) {
+        /** Positions of different stores have no order. */
+        public boolean precedes(DiskPosition other) {
+            return identity.storeId() == other.identity.storeId() && sequence < other.sequence;
+        }
+
         public boolean isOfSameRun(DiskPosition other) {
             return runId == other.runId && identity.equals(other.identity);
         }
