@@ -58,6 +58,9 @@ public final class SimulatedNetwork {
         /** The messages that were sent during the limit and have not arrived, in order. */
         final Set<Delivery> queuedDeliveries = new LinkedHashSet<>();
 
+        /** A message is lost if this has changed since it was sent. */
+        int dropCount;
+
         boolean isCut;
         boolean isUsed;
     }
@@ -159,6 +162,11 @@ public final class SimulatedNetwork {
         getLink(senderNodeId, receiverNodeId).isCut = true;
     }
 
+    /** Drops what {@code senderNodeId} has sent to {@code receiverNodeId} and has not arrived. */
+    public void dropMessagesInFlight(String senderNodeId, String receiverNodeId) {
+        getLink(senderNodeId, receiverNodeId).dropCount++;
+    }
+
     /** Cuts both directions between {@code nodeId} and every other machine. */
     public void isolateNode(String nodeId) {
         for (String otherNodeId : machinesByNodeId.keySet()) {
@@ -236,7 +244,7 @@ public final class SimulatedNetwork {
         if (random.nextDouble() < faults.reorderRate()) {
             extraDelay += drawExtraDelay();
         }
-        Delivery delivery = new Delivery(sender, routedReceiver, lane, bytes);
+        Delivery delivery = new Delivery(sender, routedReceiver, link, lane, bytes);
         if (link.bytesPerSecond == UNLIMITED_BANDWIDTH) {
             simulation.scheduleAt(arrivalTime + extraDelay, null, delivery);
         } else {
@@ -258,21 +266,28 @@ public final class SimulatedNetwork {
         private final long clusterId;
         private final @Nullable Record greeting;
         private final SimulatedMachine receiver;
+        private final Link link;
+        private final int linkDropCount;
         private final Lane lane;
         private final byte[] bytes;
         private @Nullable SimulatedProcess process;
 
-        Delivery(SimulatedProcess sender, SimulatedMachine receiver, Lane lane, byte[] bytes) {
+        Delivery(SimulatedProcess sender, SimulatedMachine receiver, Link link, Lane lane, byte[] bytes) {
             this.sender = sender;
             this.clusterId = sender.getTransport().getClusterId();
             this.greeting = sender.getTransport().getGreeting();
             this.receiver = receiver;
+            this.link = link;
+            this.linkDropCount = link.dropCount;
             this.lane = lane;
             this.bytes = bytes;
         }
 
         @Override
         public void run() {
+            if (link.dropCount != linkDropCount) {
+                return;
+            }
             if (process == null) {
                 process = receiver.findProcess();
             }

@@ -360,6 +360,9 @@ final class FaultInjector {
                 }
             }
         }
+        if (random.nextBoolean()) {
+            links.forEach(link -> network.dropMessagesInFlight(link.senderNodeId, link.receiverNodeId));
+        }
         cutLinks.addAll(links);
         applyCuts();
         return () -> {

@@ -1,7 +1,10 @@
 package io.orthant.testkit.simulator;
 
 import io.orthant.bitmap.IdInterval;
+import io.orthant.server.coordinator.write.protocol.WriteOptions;
 import io.orthant.server.node.NodeCore;
+import io.orthant.server.replica.protocol.ReplicaMessages.RaftFrame;
+import io.orthant.server.simulated.SimulatedDisk;
 import io.orthant.server.simulated.Simulation;
 import io.orthant.testkit.simulator.StateLossInjector.Loss;
 import java.time.Duration;
@@ -98,6 +101,33 @@ final class IdentityRun {
         } else {
             loseState("one loss", List.of(drawLoss()));
         }
+    }
+
+    void runScriptedRound(ScriptedRound round) {
+        beginRound(round.name());
+        load.getWorkload().setOperatorSuspended(true);
+        QuorumFork fork = new QuorumFork(cluster, injector, schedule, statistics);
+        switch (round) {
+            case FORK_WITH_CLONE -> fork.forkWithSecondMachine(Loss.CLONE);
+            case FORK_WITH_NEW_STORE -> fork.forkWithSecondMachine(Loss.REPLACEMENT);
+            case FORK_WITH_NEW_STORE_AND_CLONE -> fork.forkWithNewStoreAndClone();
+            case FORK_AT_ADMISSION -> fork.forkAtAdmission(false);
+            case FORK_AT_ADMISSION_WITH_CLONE -> fork.forkAtAdmission(true);
+            case FORK_AT_SETTLEMENT -> fork.forkAtSettlement();
+            case REBOOT_AT_SETTLEMENT -> fork.rebootLeaderAtSettlement();
+            case FORK_AT_DEMOTION -> fork.forkAtDemotion();
+            case FORK_AT_PROMOTION -> fork.forkAtPromotion();
+            case RECOVERY_AFTER_ROLLBACK, RECOVERY_AFTER_UNDONE_RECOVERY -> {
+                recoverRolledBackDisk(round == ScriptedRound.RECOVERY_AFTER_UNDONE_RECOVERY);
+                return;
+            }
+            case RECOVERY_OF_UNREGISTERED_SAVE -> {
+                recoverUnregisteredSave();
+                return;
+            }
+        }
+        simulation.runFor(Duration.ofMillis(random.nextLong(2500, 6000)));
+        endRound(round == ScriptedRound.FORK_AT_DEMOTION || round == ScriptedRound.FORK_AT_PROMOTION);
     }
 
     private void loseState(String roundName, List<Loss> requiredLosses) {
@@ -207,6 +237,83 @@ final class IdentityRun {
         runForUpTo(4000);
         faults.stop();
         recoverCluster(excludedNodes, excludedNodes.size() <= 1);
+    }
+
+    /**
+     * The operator excludes the nodes with the newest writes, and keeps a rolled-back disk and one that lags. The rollback may also undo
+     * a recovery, whose cluster then has no participant of the second one, and goes on running beside it.
+     */
+    private void recoverRolledBackDisk(boolean undoesRecovery) {
+        load.getWorkload().setOperatorSuspended(false);
+        injector.deleteOldDisks();
+        List<SimulatedNode> nodes = drawNodes(cluster.getNodes().size());
+        SimulatedNode laggingNode = nodes.get(0);
+        SimulatedNode restoredNode = nodes.get(1);
+        List<SimulatedNode> absentNodes = nodes.subList(2, undoesRecovery ? nodes.size() : 3);
+        runForUpTo(2000);
+        laggingNode.disable();
+        runForUpTo(1000);
+        SimulatedDisk disk = restoredNode.getMachine().getDisk();
+        SimulatedDisk.Image oldImage = disk.copyImage();
+        if (undoesRecovery) {
+            new RecoveryRun(cluster, faults, load, statistics, false).excludeLosslessly(laggingNode);
+        }
+        runForUpTo(4000);
+        simulation.trace(() -> "rollback of " + restoredNode + " while " + laggingNode + " lags");
+        load.prepareForLoss();
+        absentNodes.forEach(SimulatedNode::disable);
+        restoredNode.getMachine().cutPower();
+        disk.restoreImage(oldImage);
+        restoredNode.start();
+        if (undoesRecovery) {
+            cluster.setMember(laggingNode);
+        }
+        laggingNode.enable();
+        runForUpTo(3000);
+        RecoveryRun recovery = new RecoveryRun(cluster, faults, load, statistics, true);
+        if (undoesRecovery) {
+            recovery.recoverBesideOtherCluster(absentNodes);
+        } else {
+            recovery.recoverCluster(absentNodes, false);
+        }
+    }
+
+    /** A range has staged a save of which the remaining replica of the first range knows nothing, so no step ever resolves it. */
+    private void recoverUnregisteredSave() {
+        List<SimulatedNode> voters = new ArrayList<>();
+        cluster.collectDescriptors()
+                .get(0L)
+                .configuration()
+                .getVoters()
+                .forEach(voter -> voters.add(cluster.getNode(voter.nodeId())));
+        Collections.shuffle(voters, random);
+        SimulatedNode participant = voters.removeLast();
+        simulation
+                .getNetwork()
+                .setRewriter((senderNodeId, receiverNodeId, message) -> message instanceof RaftFrame frame
+                                && (senderNodeId.equals(participant.getNodeId())
+                                        || receiverNodeId.equals(participant.getNodeId()))
+                        ? frame.withEnvelopes(frame.envelopes().stream()
+                                .filter(envelope -> envelope.rangeId() != 0)
+                                .toList())
+                        : message);
+        // No client repeats this save, or stages its tag again.
+        String tag = "unregistered-" + simulation.getNanoTime();
+        voters.getFirst()
+                .sendRequest(
+                        "save " + tag,
+                        SimulatedCluster.REQUEST_TIMEOUT,
+                        core -> core.getTagOperations()
+                                .saveTag(tag, "ALL", true, WriteOptions.withTimeout(SimulatedCluster.REQUEST_TIMEOUT)),
+                        (_, _) -> {});
+        simulation.runUntil(
+                () -> participant.getReplicas().stream()
+                        .flatMap(replica -> replica.getView().tagVersions().staged().stream())
+                        .anyMatch(change -> change.targets().contains(tag)),
+                SimulatedCluster.REQUEST_TIMEOUT);
+        voters.forEach(SimulatedNode::disable);
+        simulation.getNetwork().setRewriter(null);
+        recoverCluster(voters, false);
     }
 
     private void beginRound(String name) {

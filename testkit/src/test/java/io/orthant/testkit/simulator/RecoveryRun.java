@@ -18,6 +18,7 @@ import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -49,7 +50,11 @@ final class RecoveryRun {
     private int @Nullable [] minCounterValues;
     private Set<Long> emptyRangeIds = Set.of();
     private boolean mayHaveCommitted;
+    private boolean hasOtherCluster;
     private long clusterId;
+
+    /** Clients and excluded nodes may still have any of these. */
+    private final Set<Long> previousClusterIds = new TreeSet<>();
 
     RecoveryRun(
             SimulatedCluster cluster,
@@ -68,9 +73,27 @@ final class RecoveryRun {
 
     /** All faults must have ended, and no participant may reach {@code lostNodes}. */
     void recoverCluster(List<SimulatedNode> lostNodes, boolean isLossless) {
+        supersededNodes.addAll(lostNodes);
+        runRecovery(lostNodes, isLossless);
+    }
+
+    /** Like {@link #recoverCluster}, for {@code lostNodes} with a cluster ID that no participant knows. They are never told to exit. */
+    void recoverBesideOtherCluster(List<SimulatedNode> lostNodes) {
+        hasOtherCluster = true;
+        runRecovery(lostNodes, false);
+    }
+
+    /** Runs only the command. {@code lostNode} must be disabled, and stays an extra machine. */
+    void excludeLosslessly(SimulatedNode lostNode) {
+        statistics.incrementCounter("recoveries: lossless");
+        excludeNode(lostNode);
+        runCommandUntilSuccess(true);
+        waitUntilInstalled();
+    }
+
+    private void runRecovery(List<SimulatedNode> lostNodes, boolean isLossless) {
         statistics.incrementCounter(isLossless ? "recoveries: lossless" : "recoveries: lossy");
         lostNodes.forEach(this::excludeNode);
-        supersededNodes.addAll(lostNodes);
         runCommandUntilSuccess(isLossless);
         if (load.allowsLoss() && cluster.getNodes().size() > 1 && random.nextInt(6) == 0) {
             simulation.runFor(Duration.ofNanos(random.nextLong(2_000_000_000L >> random.nextInt(12))));
@@ -81,17 +104,10 @@ final class RecoveryRun {
             excludeNode(failedNode);
             runCommandUntilSuccess(false);
         }
-        if (random.nextInt(4) == 0) {
+        if (random.nextInt(4) == 0 && !hasOtherCluster) {
             startExcludedNodes();
         }
-        cluster.waitUntilNoDefect(
-                () -> cluster.getNodes().stream()
-                                .allMatch(node -> node.isRunning()
-                                        && node.findCore().getView().getClusterId() == clusterId)
-                        ? null
-                        : "a participant does not install the plan",
-                TIMEOUT);
-        load.waitUntilRecovered();
+        waitUntilInstalled();
         if (minCounterValues != null) {
             checkCounter(minCounterValues);
             // Excluded nodes with a majority may serve their own history to a client that enters through them.
@@ -102,19 +118,34 @@ final class RecoveryRun {
         load.waitUntilRecovered();
     }
 
+    private void waitUntilInstalled() {
+        waitForParticipants(core -> core.getView().getClusterId() == clusterId, "does not install the plan");
+        load.waitUntilRecovered();
+        waitForParticipants(
+                core -> core.getView().getPreviousClusterIds().containsAll(previousClusterIds),
+                "lacks one of the previous cluster IDs " + previousClusterIds);
+    }
+
+    private void waitForParticipants(Predicate<NodeCore> condition, String defect) {
+        cluster.waitUntilNoDefect(
+                () -> cluster.getNodes().stream().allMatch(node -> node.isRunning() && condition.test(node.findCore()))
+                        ? null
+                        : "a participant " + defect,
+                TIMEOUT);
+    }
+
     private void excludeNode(SimulatedNode node) {
         cluster.removeMember(node);
         excludedNodes.add(node);
     }
 
     private void runCommandUntilSuccess(boolean isLossless) {
-        cluster.waitUntilNoDefect(
-                () -> cluster.getNodes().stream()
-                                .allMatch(node -> node.isRunning()
-                                        && node.findCore().getReplicas().isStarted())
-                        ? null
-                        : "a participant does not start",
-                TIMEOUT);
+        waitForParticipants(core -> core.getReplicas().isStarted(), "does not start");
+        for (SimulatedNode node : cluster.getNodes()) {
+            previousClusterIds.addAll(node.findCore().getView().getPreviousClusterIds());
+            previousClusterIds.add(node.findCore().getView().getClusterId());
+        }
+        previousClusterIds.remove(0L);
         if (!isLossless) {
             load.prepareForLoss();
             minCounterValues = readCounterValues();
@@ -185,8 +216,10 @@ final class RecoveryRun {
         }
     }
 
-    /** Returns, by chunk, the highest value that a participant has applied and stored. */
+    /** Returns, by chunk, the highest value that a participant has applied. */
     private int[] readCounterValues() {
+        // A crash of a participant loses what it has applied but not yet stored.
+        simulation.waitUntil(() -> cluster.getNodes().stream().allMatch(RecoveryRun::hasStoredAppliedEntries), TIMEOUT);
         NavigableMap<Long, RangeDescriptor> descriptors = cluster.collectDescriptors();
         int[] values = new int[Users.CHUNK_COUNT];
         for (SimulatedNode node : cluster.getNodes()) {
@@ -195,8 +228,6 @@ final class RecoveryRun {
                 LocalReplica replica = node.findCore().getReplicas().findReplicaContaining(firstId);
                 // A removed replica may be deleted before the freeze.
                 if (replica != null
-                        && !ReplicaLogs.isLoading(replica)
-                        && ReplicaLogs.hasStoredAppliedEntries(replica)
                         && descriptors.values().stream()
                                 .filter(range -> range.interval().contains(firstId))
                                 .allMatch(range -> range.configuration().hasVoter(ReplicaLogs.getReplicaId(replica)))) {
@@ -205,6 +236,14 @@ final class RecoveryRun {
             }
         }
         return values;
+    }
+
+    private static boolean hasStoredAppliedEntries(SimulatedNode node) {
+        return node.isRunning()
+                && node.findCore().getReplicas().isStarted()
+                && node.getReplicas().stream()
+                        .allMatch(replica ->
+                                !ReplicaLogs.isLoading(replica) && ReplicaLogs.hasStoredAppliedEntries(replica));
     }
 
     private void checkCounter(int[] minValues) {
@@ -231,6 +270,13 @@ final class RecoveryRun {
     /** Half of the time, the excluded machines return only after new ones have taken their node IDs. */
     private void rejoinExcludedNodes() {
         if (excludedNodes.isEmpty()) {
+            return;
+        }
+        if (hasOtherCluster) {
+            startExcludedNodes();
+            runForUpTo(6000);
+            excludedNodes.forEach(SimulatedNode::disable);
+            startReplacements();
             return;
         }
         boolean replacesFirst = random.nextBoolean();

@@ -9,7 +9,11 @@ import io.orthant.server.backup.AbandonResult;
 import io.orthant.server.backup.RestoreProtocol;
 import io.orthant.server.coordinator.read.protocol.Message;
 import io.orthant.server.coordinator.read.protocol.Request;
+import io.orthant.server.coordinator.write.protocol.WriteMessages.Proposal;
+import io.orthant.server.coordinator.write.protocol.WriteMessages.WriteFrame;
+import io.orthant.server.replica.range.Operation;
 import io.orthant.server.replica.range.RangeDescriptor;
+import io.orthant.server.replica.range.RestoreStep;
 import io.orthant.server.simulated.SimulatedNetwork;
 import java.time.Duration;
 import java.util.Arrays;
@@ -70,11 +74,18 @@ final class RestoreRun {
             this.batch = batch;
         }
 
-        void sendAttempt() {
-            if (!isAcknowledged) {
-                isSent = true;
-                client.sendUpdate(description, batch).thenRun(() -> isAcknowledged = true);
+        CompletableFuture<?> sendAttempt() {
+            if (isAcknowledged) {
+                return CompletableFuture.completedFuture(null);
             }
+            isSent = true;
+            return client.sendUpdate(description, batch).thenRun(() -> isAcknowledged = true);
+        }
+
+        /** A later update must have undone and superseded all attempts. */
+        void reset() {
+            isSent = false;
+            isAcknowledged = false;
         }
     }
 
@@ -110,7 +121,16 @@ final class RestoreRun {
         }
         createBackup();
         emptyCluster();
+        interruptRestore();
+        finishRestore();
         runConcurrentRestores();
+        finishRestore();
+        countAcrossRestore();
+        emptyCluster();
+    }
+
+    /** Ends with an empty cluster. */
+    private void finishRestore() {
         if (random.nextBoolean()) {
             repeatUntilSuccess(this::sendAbandonment);
         } else {
@@ -121,8 +141,41 @@ final class RestoreRun {
         repeatUntilSuccess(this::sendCounts);
         cluster.checkReplicas();
         emptyCluster();
-        countAcrossRestore();
-        emptyCluster();
+        isRestored = false;
+        foreignAddition.reset();
+    }
+
+    /** Keeps the batches or the opening of a restore from one range, and then reads and writes. Random faults seldom leave that state. */
+    private void interruptRestore() {
+        SimulatedNetwork network = cluster.getSimulation().getNetwork();
+        long closedId = Users.getChunkFirstId(random.nextInt(USER_COUNT));
+        Class<? extends RestoreStep> stepType = random.nextBoolean() ? RestoreStep.Load.class : RestoreStep.Open.class;
+        network.setRewriter((_, _, message) -> omitStep(message, stepType, closedId));
+        awaitSuccess(sendRestore());
+        awaitSuccess(sendCounts());
+        if (random.nextBoolean()) {
+            awaitSuccess(foreignAddition.sendAttempt());
+        }
+        stopFaults();
+        network.setRewriter(null);
+    }
+
+    private static Record omitStep(Record message, Class<? extends RestoreStep> stepType, long userId) {
+        if (!(message instanceof WriteFrame frame)) {
+            return message;
+        }
+        List<Proposal> proposals = frame.proposals().stream()
+                .filter(proposal -> !(proposal.write().operation() instanceof Operation.Restore restore
+                        && stepType.isInstance(restore.step())
+                        && proposal.write().interval().contains(userId)))
+                .toList();
+        return new WriteFrame(
+                frame.streamId(),
+                frame.frameNumber(),
+                frame.sentNanos(),
+                frame.timeoutNanos(),
+                proposals,
+                frame.lateAttemptIds());
     }
 
     /** Keeps one range out of a count for a whole restore. Random faults that delay a count so long delay the restore too. */

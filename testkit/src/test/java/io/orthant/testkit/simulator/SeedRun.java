@@ -7,6 +7,7 @@ import io.orthant.server.simulated.Simulation;
 import java.time.Duration;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /** One seed: founding, growth, load under faults, rounds of lost state and recoveries, and the final checks. */
 final class SeedRun {
@@ -27,6 +28,7 @@ final class SeedRun {
     private final Simulation simulation;
     private final RandomGenerator random;
     private final boolean checksRestores;
+    private final @Nullable ScriptedRound scriptedRound;
 
     SeedRun(long seed, RunStatistics statistics) {
         this.statistics = statistics;
@@ -39,6 +41,7 @@ final class SeedRun {
                 random.nextBoolean() ? 512 : PlacementOptions.DEFAULT_RANGE_BYTES,
                 random.nextInt(3) == 0,
                 random.nextInt(4) == 0);
+        scriptedRound = settings.nodeCount() >= 3 ? ScriptedRound.findForSeed(seed) : null;
         int founderCount = seed % 8 == 1 ? 1 + Math.floorMod(seed / 8, 3) : settings.nodeCount();
         cluster = new SimulatedCluster(seed, settings, _ -> "", founderCount);
         simulation = cluster.getSimulation();
@@ -75,7 +78,8 @@ final class SeedRun {
             new RestoreRun(cluster, faults, statistics).checkRestores();
         }
         int maxFillerCount = (int) Math.min(settings.heapBytes() / 128, random.nextInt(16) == 0 ? 100_000 : 512);
-        CheckedLoad load = new CheckedLoad(cluster, faults, statistics, maxFillerCount, random.nextBoolean());
+        boolean allowsLoss = random.nextBoolean() || (scriptedRound != null && scriptedRound.mayLoseWrites);
+        CheckedLoad load = new CheckedLoad(cluster, faults, statistics, maxFillerCount, allowsLoss);
         load.startClients();
         IdentityRun identities = new IdentityRun(cluster, faults, load, statistics);
         while (cluster.hasSpareNode()) {
@@ -102,8 +106,14 @@ final class SeedRun {
         if (random.nextInt(16) == 0) {
             copyAllDisks(faults, load);
         }
-        for (int round = random.nextInt(4); round > 0; round--) {
-            identities.runRandomRound();
+        int roundCount = Math.max(random.nextInt(4), scriptedRound == null ? 0 : 1);
+        int scriptedIndex = scriptedRound == null ? -1 : random.nextInt(roundCount);
+        for (int index = 0; index < roundCount; index++) {
+            if (index == scriptedIndex) {
+                identities.runScriptedRound(scriptedRound);
+            } else {
+                identities.runRandomRound();
+            }
             faults.start();
             runForUpTo(2);
         }
@@ -119,6 +129,10 @@ final class SeedRun {
                 .isEmpty();
         if (random.nextInt(4) == 0 || hasRecovered) {
             cluster.waitUntilNoDefect(cluster::findLeak, Duration.ofSeconds(90));
+        }
+        if (isRedundant) {
+            tracePhase("freshness");
+            FreshnessCheck.countAfterLossOfLeader(cluster, load.getClients(), random);
         }
         tracePhase("isolation");
         new AvailabilityCheck(cluster, load.getClients(), random).checkIsolation();

@@ -25,8 +25,14 @@ public final class SimulatorCommand implements Callable<Integer> {
     @Option(names = "--first-seed", description = "The first seed.")
     private long firstSeed = 1;
 
-    @Option(names = "--seeds", description = "The number of consecutive seeds.")
+    @Option(names = "--seeds", description = "The number of seeds.")
     private long seedCount = 1000;
+
+    @Option(
+            names = "--step",
+            description =
+                    "The distance between the seeds; " + ScriptedRound.SEED_PERIOD + " repeats one scripted round.")
+    private long seedStep = 1;
 
     @Option(names = "--threads", description = "The number of seeds that run at once.")
     private int threadCount = Runtime.getRuntime().availableProcessors();
@@ -100,8 +106,8 @@ public final class SimulatorCommand implements Callable<Integer> {
 
     private void runSeeds(AtomicLong nextSeed, AtomicInteger failureCount, RunStatistics statistics) {
         while (failureCount.get() < maxFailureCount) {
-            long seed = nextSeed.getAndIncrement();
-            if (seed - firstSeed >= seedCount) {
+            long seed = nextSeed.getAndAdd(seedStep);
+            if ((seed - firstSeed) / seedStep >= seedCount) {
                 return;
             }
             if (seed % PROGRESS_INTERVAL == 0) {

@@ -33,6 +33,11 @@ class SimulatorTest {
                 "loss CLONE", "loss ROLLBACK", "loss REPLACEMENT", "recoveries: lossless", "recoveries: lossy")) {
             assertThat(statistics.getCount(name)).as(name).isGreaterThan(SEED_COUNT / 10);
         }
+        for (ScriptedRound round : ScriptedRound.values()) {
+            assertThat(statistics.getCount("round: " + round)).as(round.name()).isPositive();
+        }
+        assertThat(statistics.getCount("forks: awaited entries"))
+                .isGreaterThan(statistics.getCount("forks: missed entries"));
     }
 
     @Test
