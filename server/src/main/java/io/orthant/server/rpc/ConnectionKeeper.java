@@ -16,9 +16,6 @@ import java.util.function.Supplier;
  * loop, so a delegate to which 1,000 nodes connect at a sudden start or a failover is silent for seconds. See journal/thousand-nodes.md.
  */
 public final class ConnectionKeeper {
-    /** The usual node of a role and its first substitute, which is in another zone. */
-    public static final int CANDIDATES_PER_ROLE = 2;
-
     /** Identifies a connection of this node. */
     public record Link(String nodeId, Lane lane) {}
 
@@ -30,25 +27,29 @@ public final class ConnectionKeeper {
 
     private final Environment environment;
     private final FailureDetector detector;
-    private final Supplier<List<Link>> linkSupplier;
+    private final List<Supplier<List<Link>>> linkSuppliers = new ArrayList<>();
     private final Deque<Link> dueLinks = new ArrayDeque<>();
     private int remainingStepCount;
 
-    public ConnectionKeeper(Environment environment, FailureDetector detector, Supplier<List<Link>> linkSupplier) {
+    ConnectionKeeper(Environment environment, FailureDetector detector) {
         this.environment = environment;
         this.detector = detector;
-        this.linkSupplier = linkSupplier;
     }
 
-    /** Only the event loop may call it. */
-    public void start() {
+    /** Precedes the start of the {@link FailureDetector}. The event loop calls {@code linkSupplier} once per cycle. */
+    public void addLinks(Supplier<List<Link>> linkSupplier) {
+        linkSuppliers.add(linkSupplier);
+    }
+
+    void start() {
         environment.loop().repeat(STEP_NANOS, this::contactNextNode);
     }
 
     private void contactNextNode() {
         remainingStepCount = Math.max(0, remainingStepCount - 1);
         if (remainingStepCount == 0 && dueLinks.isEmpty()) {
-            List<Link> links = new ArrayList<>(linkSupplier.get());
+            List<Link> links = new ArrayList<>();
+            linkSuppliers.forEach(supplier -> links.addAll(supplier.get()));
             // Nodes that start together would otherwise all connect to the same delegate at once.
             Collections.shuffle(links, new Random(environment.nodeId().hashCode()));
             dueLinks.addAll(links);

@@ -94,6 +94,7 @@ public final class FailureDetector {
     private final EventLoop loop;
     private final Transport transport;
     private final Ticker ticker;
+    private final ConnectionKeeper connections;
     private final Counter suspicionCounter;
     private final Map<String, Peer> peers = new HashMap<>();
     private long timeoutNanos = MIN_TIMEOUT_NANOS;
@@ -102,6 +103,7 @@ public final class FailureDetector {
         this.loop = environment.loop();
         this.transport = transport;
         ticker = new Ticker(loop);
+        connections = new ConnectionKeeper(environment, this);
         suspicionCounter = environment.metrics().counter("orthant.read.suspicions");
     }
 
@@ -111,6 +113,11 @@ public final class FailureDetector {
                 Ping.class,
                 (sender, ping) -> transport.send(sender, Transport.Lane.INTERACTIVE, new Pong(ping.sentNanos())));
         transport.register(Pong.class, this::handlePong);
+        connections.start();
+    }
+
+    public ConnectionKeeper getConnections() {
+        return connections;
     }
 
     /** Silence is measured only while this ticker has a poller. */

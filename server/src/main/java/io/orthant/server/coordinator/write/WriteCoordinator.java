@@ -32,7 +32,6 @@ import io.orthant.server.replica.state.OverflowRanks;
 import io.orthant.server.replica.streams.IngestReply;
 import io.orthant.server.replica.streams.StreamTable;
 import io.orthant.server.replica.tags.TagStep;
-import io.orthant.server.rpc.ConnectionKeeper;
 import io.orthant.server.rpc.FailureDetector;
 import io.orthant.server.runtime.Environment;
 import io.orthant.server.runtime.MemoryPool;
@@ -73,7 +72,6 @@ public final class WriteCoordinator {
     private final UpdateAdmission admission;
     private final WriteDispatcher dispatcher;
     private final WriteService service;
-    private final ConnectionKeeper connections;
     private final Counter pairCounter;
 
     public WriteCoordinator(
@@ -101,7 +99,7 @@ public final class WriteCoordinator {
         RelaySelector relays = new RelaySelector(environment.loop(), view, peers, relayNodeCount);
         admission = new UpdateAdmission(environment, transport, view, peers, relays);
         dispatcher = new WriteDispatcher(environment, transport, view, peers, relays);
-        connections = new ConnectionKeeper(environment, detector, () -> relays.listLinks(environment.nodeId()));
+        detector.getConnections().addLinks(() -> relays.listLinks(environment.nodeId()));
         MemoryPool relayMemory = environment.getPool(MemoryUse.RELAYED_WRITES);
         WriteBudget relayBudget = new WriteBudget(relayMemory, relayMemory);
         service = new WriteService(environment, transport, replicas, dispatcher, relayBudget);
@@ -118,7 +116,6 @@ public final class WriteCoordinator {
         admission.start();
         dispatcher.start();
         service.start();
-        connections.start();
     }
 
     /**

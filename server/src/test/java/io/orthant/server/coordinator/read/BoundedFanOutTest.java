@@ -8,6 +8,7 @@ import io.orthant.server.coordinator.read.protocol.Message;
 import io.orthant.server.coordinator.read.protocol.Request;
 import io.orthant.server.rpc.FailureDetector;
 import io.orthant.server.simulated.Simulation;
+import io.orthant.server.transport.Transport;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -78,6 +79,27 @@ class BoundedFanOutTest {
         cluster.awaitError(entry.queries().count("a", ReadCluster.EVERYWHERE), ErrorCode.RANGE_UNAVAILABLE);
 
         assertThat(peersByNodeId.getOrDefault(entry.getNodeId(), Set.of())).hasSizeLessThanOrEqualTo(6);
+    }
+
+    @Test
+    void countsOfAnIdleClusterNeedNoNewConnection() {
+        Set<Set<String>> openPairs = new HashSet<>();
+        simulation.getNetwork().setObserver((sender, receiver, lane, _, _) -> {
+            if (lane == Transport.Lane.INTERACTIVE) {
+                openPairs.add(Set.copyOf(List.of(sender, receiver)));
+            }
+        });
+        simulation.runFor(Duration.ofMinutes(1));
+        Set<Set<String>> usedPairs = new HashSet<>();
+        simulation.getNetwork().setObserver((sender, receiver, _, message, _) -> {
+            if (message instanceof Message.Call && !sender.equals(receiver)) {
+                usedPairs.add(Set.of(sender, receiver));
+            }
+        });
+
+        startCounts(Duration.ofSeconds(1)).forEach(simulation::awaitResult);
+
+        assertThat(usedPairs).hasSizeGreaterThan(CLUSTER_SIZE).isSubsetOf(openPairs);
     }
 
     private static boolean isDelegation(Record message, Request.@Nullable DelegateRole role) {

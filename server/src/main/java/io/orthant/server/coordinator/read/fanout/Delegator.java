@@ -15,16 +15,19 @@ import io.orthant.server.placement.cluster.RoleEligibility;
 import io.orthant.server.placement.cluster.Route;
 import io.orthant.server.placement.directory.ClusterRoles;
 import io.orthant.server.rpc.BypassBudget;
+import io.orthant.server.rpc.ConnectionKeeper.Link;
 import io.orthant.server.rpc.FailureDetector.Reachability;
 import io.orthant.server.rpc.Ticker;
 import io.orthant.server.runtime.Environment;
 import io.orthant.server.runtime.EventLoop;
+import io.orthant.server.transport.Transport.Lane;
 import java.util.List;
 import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One level of delegation: either whole batches to a few roots, or their slices to one aggregator each. */
@@ -103,6 +106,31 @@ final class Delegator {
             slices.forEach(slice -> warmUpSubstitute(slice, batch));
         }
         return messageCount;
+    }
+
+    /** In a large cluster, returns the connections to the usual delegate and the first substitute of each selected slice. */
+    List<Link> listLinks(Predicate<Slicer.Slice> isSelected) {
+        return listSlicesOfLargeCluster().stream()
+                .filter(isSelected)
+                .flatMap(slice -> {
+                    String usualNodeId = getUsualDelegate(slice);
+                    return Stream.concat(
+                            Stream.of(usualNodeId),
+                            Stream.ofNullable(findDelegate(slice, candidate -> !candidate.equals(usualNodeId))));
+                })
+                .map(delegateNodeId -> new Link(delegateNodeId, Lane.INTERACTIVE))
+                .toList();
+    }
+
+    /** Returns whether this node is a usual delegate of a large cluster, or one of the next two. */
+    boolean isLikelyDelegate() {
+        return listSlicesOfLargeCluster().stream()
+                .anyMatch(slice ->
+                        slice.delegateNodeIds().stream().limit(width + 2L).anyMatch(nodeId::equals));
+    }
+
+    private List<Slicer.Slice> listSlicesOfLargeCluster() {
+        return view.isReady() && isClusterLarge() ? slicer.getSlices(IdInterval.ALL) : List.of();
     }
 
     /** If no candidate is left, returns {@link #findLastResort}. */

@@ -34,6 +34,12 @@ public final class Dispatcher {
         Delegator forwarder = new Delegator(environment, view, rpc, reader, DelegateRole.ROOT, fanOut);
         Delegator tree = new Delegator(environment, view, rpc, reader, DelegateRole.AGGREGATOR, fanOut);
         bulkTree = new Delegator(environment, view, rpc, reader, DelegateRole.BULK_AGGREGATOR, fanOut);
+        rpc.getDetector().getConnections().addLinks(() -> forwarder.listLinks(_ -> true));
+        // A root needs the aggregators of all cells, and those of its own cell need every node.
+        rpc.getDetector()
+                .getConnections()
+                .addLinks(() -> tree.listLinks(slice ->
+                        forwarder.isLikelyDelegate() || slice.delegateNodeIds().contains(environment.nodeId())));
         // In a small cluster the limit on batches in flight suffices, and pacing would only add latency.
         entryBatcher = new Batcher(
                 environment,

@@ -7,7 +7,6 @@ import io.orthant.server.placement.cluster.Route;
 import io.orthant.server.placement.policy.CellRole;
 import io.orthant.server.placement.policy.NodeCells;
 import io.orthant.server.rpc.BypassBudget;
-import io.orthant.server.rpc.ConnectionKeeper;
 import io.orthant.server.rpc.ConnectionKeeper.Link;
 import io.orthant.server.runtime.EventLoop;
 import io.orthant.server.transport.Transport.Lane;
@@ -28,6 +27,9 @@ import org.jspecify.annotations.Nullable;
 public final class RelaySelector {
     /** Below this size a direct fan-out takes at most 3 ms, about what the extra hop would cost. */
     public static final int DEFAULT_MINIMUM_NODE_COUNT = 32;
+
+    /** The usual node of a role and its first substitute, which is in another zone. */
+    private static final int CONNECTED_CANDIDATE_COUNT = 2;
 
     /** Covers the retries of the update whose permit brought the report. */
     private static final long SILENCE_REPORT_NANOS = TimeUnit.SECONDS.toNanos(1);
@@ -90,7 +92,7 @@ public final class RelaySelector {
     private Stream<Link> streamLinks(List<String> candidates, Lane lane) {
         return candidates.stream()
                 .filter(eligibility::isEligible)
-                .limit(ConnectionKeeper.CANDIDATES_PER_ROLE)
+                .limit(CONNECTED_CANDIDATE_COUNT)
                 .map(candidate -> new Link(candidate, lane));
     }
 
