@@ -175,7 +175,8 @@ final class RestoreRun {
                 frame.sentNanos(),
                 frame.timeoutNanos(),
                 proposals,
-                frame.lateAttemptIds());
+                frame.lateAttemptIds(),
+                frame.replyLane());
     }
 
     /** Keeps one range out of a count for a whole restore. Random faults that delay a count so long delay the restore too. */
