@@ -67,3 +67,49 @@ So the pacing of connections is unconfirmed.
 - Exports, breakdowns and changes of tokens still contact most nodes.
 
 A check of the answers ran on one load machine at the lowest priority during the second run's last six rows.
+
+## Handshakes, and relays that fail
+
+The second run's updates failed for 70 s after the sudden start, and for about 8 s at the cut of a zone. Both have one reason: at 100 updates/s, nearly every update is the first of its entry node in 10 s.
+
+**The simulator's guess of 1 ms per new connection was ten times too low.** I connected to a fresh node of one core with mutual TLS, on a busy machine:
+
+| Handshakes | The first | The next 10 | 60 | 100 | 300 |
+|---|---|---|---|---|---|
+| Event loop, ms each | 196 | 16 | 10 | 7 | 5 |
+| Compilers, ms each | 147 | 26 | 10 | 4 | 1 |
+
+So a relay spends its whole loop on the 100 entry nodes that connect per second, and a root needs about 7 s for the 1,000 of the first second. Both look silent, and their substitutes get the same treatment.
+A late update also opened a second connection to each relay, for its ping.
+
+Each row is one run of `testkit/simulate overload --nodes 300 --connection-nanos 12000000 20:0:0 15:100:100`, and adds to the row above.
+
+| Change | Answered counts/s and updates/s, in seconds 10 to 15 | Median connections |
+|---|---|---|
+| None | 0, 0 | 184 |
+| `ConnectionKeeper` opens the connections of pings to two relays per cell and two arbiters, and the arbiter reports silent relays | 105, 43 | 71 |
+| Frames to a relay use that connection too | 125, 95 | 58 |
+
+The connections to roots and aggregators came afterwards, and have no figure of their own. With code that is twice as cold and 15 ms per handshake, the final build serves 97 counts/s and almost no update after 15 s,
+but refuses the updates with 429 and stays at 64 connections.
+
+**After the cut of a zone, each entry node had to find the silent relays itself.** That took a second, which made its update late, and four late updates block a range at the arbiter. So nearly all updates waited
+until the controller had declared the relays down. Now the arbiter pings the relays and names the silent ones in each permit.
+
+| `--cores-per-node 1 --cold-slowdown 1 --connection-nanos 8000000 --cut-zone Z 16:0:0 6:10:100 8:10:100` | Updates/s in the first two windows of 2 s | Failed | Worst p99, ms |
+|---|---|---|---|
+| Before, zone 1 | 13, 11 | 83 | 4,658 |
+| The second row above, zone 1 | 94, 111 | 0 | 1,462 |
+| The final build, zones 0 and 2 | 72, 128; 103, 97 | 0 | 1,819; 1,473 |
+
+| Option | Why not |
+|---|---|
+| Verify certificates on another thread | Built and discarded. It took a quarter off the loop, and raised the total by a quarter |
+| Clients use a subset of the nodes | A user can do that with the list of URLs, but many clients still reach all nodes |
+| A second arbiter while the first is silent | Not built. Its window would start at four updates, in the middle of an election |
+| Updates pass through a few roots, as counts do | Not built. It would save 60 connections per node, for another hop and another role |
+
+## The third run
+
+Its question, written before it: with open connections, reports of silent relays and the admission of counts at the roots, do 1,000 nodes pass a sudden start, an overload, the loss of a zone and a restart of all?
+The simulator's costs have been wrong once, and one machine cannot hold 1,000 processes.

@@ -50,3 +50,10 @@ I guess that refused audiences lose their stored results, but did not test it.
 - I finished the load after a restart, with a temporary option that skips the first bundles. So the measured cluster had 183 ranges instead of 120.
 - The refresh had a sixteenth of its input, and was ended after 115 s with 11% of that replaced. It says nothing about the 15 minutes.
 - The run with faults was ended while it read the final tag sizes, so its answers are not checked.
+
+## The second run
+
+Its questions, written before it:
+
+1. Has `compact` regressed? The release and this version run on the same machines, with the same heaps and TLS.
+2. With the changes to roots and to the cost of counts, what do `compact` and `analyst-quarter` carry, also through faults?
