@@ -6,10 +6,12 @@ tags of team v % TEAM_COUNT. A node must apply a version between the last that i
 
 import random
 from functools import partial
+from itertools import product
 
 from cluster import Node
 from history import CELLS
 from identity_provider import IdentityProvider
+from proxy import Network
 from transport import Response, send_request, send_until_success, wait_until
 from writers import Session
 
@@ -79,6 +81,23 @@ class GroupClient:
             lambda: self.change_group() and not is_deletion(self.sent_version), PROPAGATION_TIMEOUT_SECONDS, description
         )
 
+    def check_missed_change(self, network: Network) -> None:
+        """Changes the group while the last node is cut off. Random faults seldom outlast the wait for that node."""
+        *others, isolated = self.nodes
+        network.set_cuts(
+            {(isolated.name, node.name) for node in others} | {(node.name, isolated.name) for node in others}
+        )
+        previous_version = self.sent_version
+
+        def is_confirmed() -> bool:
+            self.change_group()
+            return self.confirmed_versions[others[0].node_id] > previous_version
+
+        wait_until(is_confirmed, 3 * PROPAGATION_TIMEOUT_SECONDS, f"a change of {self.name} without {isolated.name}")
+        for node, kind in product(self.nodes, self.tokens):
+            self.read_limits(node, kind)
+        network.set_cuts(set())
+
     def send_as_member(self, node: Node, kind: str, path: str, body: object) -> tuple[Response, range]:
         """Also returns the versions that the node may have applied."""
         first_version = self.confirmed_versions[node.node_id]
@@ -86,7 +105,7 @@ class GroupClient:
         return response, range(first_version, self.sent_version + 1)
 
     def read_anything(self) -> None:
-        read = random.choice((self.read_counts, self.read_counts, self.read_breakdown, self.send_forbidden_request))
+        read = random.choice((self.read_counts, self.read_limits, self.read_breakdown, self.send_forbidden_request))
         read(random.choice(self.nodes), random.choice(list(self.tokens)))
 
     def read_counts(self, node: Node, kind: str) -> bool:
@@ -105,6 +124,13 @@ class GroupClient:
             # A change during the request may refuse it too.
             compare("unreadable tag", actual=len(versions) == 1 and bool(permitting), expected=False)
         return response.status == 200
+
+    def read_limits(self, node: Node, kind: str) -> None:
+        """A node that is cut off answers this too."""
+        response, versions = self.send_as_member(node, kind, "/v1/identity", None)
+        if self.history.record_response("limits of a member", response, (FORBIDDEN,)):
+            version = response.parse_json()["limits"]["min_audience_size"] - MIN_SIZE
+            self.history.record_comparison("limits", f"versions {versions}", response, version in versions, True)
 
     def read_breakdown(self, node: Node, kind: str) -> None:
         body = {"expression": "open/large", "timeout_ms": 3000}

@@ -29,7 +29,7 @@ FAULT_PAUSE_SECONDS = 5
 REQUIRED_CHECKS = [
     *API_CHECKS,
     *("group version with API token", "group version with provider token", "minimum audience size", "unreadable tag"),
-    *("readable tags", "forbidden request", "invalid token", "key rotation", "restart without the provider"),
+    *("limits", "readable tags", "forbidden request", "invalid token", "key rotation", "restart without the provider"),
     *("prefix by request", "prefix by command", "replace of a prefix by request", "replace of a prefix by command"),
 ]
 
@@ -54,6 +54,8 @@ def run_clients(arguments: argparse.Namespace, session: Session, cluster: Cluste
     load_team_tags(session.urls[0])
     sign_on = SignOnClient(session, provider)
     groups = [GroupClient(session, cluster.nodes, f"group-{index}", provider, KEY_ID) for index in range(GROUP_COUNT)]
+    groups[0].check_missed_change(cluster.network)
+    cluster.wait_for_recovery()
     prefixes = PrefixClient(session), PrefixCommandClient(session, cluster)
     try:
         ApiLoad(SequenceClient(session)).start_clients(workload)

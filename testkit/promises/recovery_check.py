@@ -65,10 +65,11 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--program", type=Path, default=CHECKOUT / "bin" / "orthant")
     parser.add_argument("--upgrade-from", type=Path, help="the program of a release that writes the first data")
     parser.add_argument("--lose-node-in-upgrade", action="store_true", help="continue with orthant recover and a seek")
+    parser.add_argument("--no-saves", action="store_true", help="for release 0.1.0, whose saves are not atomic")
     return parser.parse_args()
 
 
-def start_clients(testbed: Testbed, is_lossless: bool) -> None:
+def start_clients(testbed: Testbed, is_lossless: bool, has_saves: bool) -> None:
     """Only the sequences can be checked across a loss."""
     workload, sequences = testbed.workload, testbed.sequences
     session = workload.session
@@ -78,7 +79,7 @@ def start_clients(testbed: Testbed, is_lossless: bool) -> None:
     if is_lossless:
         workload.reader.load_slots()
         workload.reader.load_constants()
-        for register in ("abandoned", "replayed", "saved", "deleted"):
+        for register in ("abandoned", "replayed", "deleted", *(["saved"] if has_saves else [])):
             workload.start_loop(partial(workload.write_and_read, WRITER_TYPES[register][0](session, register)), 0.2)
         workload.start_loop(workload.read_anything, 0.1)
     testbed.start_consumers()
@@ -140,7 +141,7 @@ def run_scenarios(arguments: argparse.Namespace, session: Session, is_lossless: 
         stack.callback(testbed.stop_consumers, signal.SIGKILL)
         stack.callback(workload.stop_clients)
         testbed.route_clients(cluster.nodes)
-        start_clients(testbed, is_lossless)
+        start_clients(testbed, is_lossless, not arguments.no_saves)
         if not arguments.upgrade_from:
             testbed.start_marker_removal()
         time.sleep(LOAD_SECONDS)
