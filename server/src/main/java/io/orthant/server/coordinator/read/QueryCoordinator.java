@@ -1,6 +1,5 @@
 package io.orthant.server.coordinator.read;
 
-import io.micrometer.core.instrument.Counter;
 import io.orthant.bitmap.IdInterval;
 import io.orthant.bitmap.storage.RangeVersion;
 import io.orthant.client.ErrorCode;
@@ -17,6 +16,7 @@ import io.orthant.client.api.UsersResponse;
 import io.orthant.server.coordinator.read.admission.ClientQueues;
 import io.orthant.server.coordinator.read.admission.JobAdmission;
 import io.orthant.server.coordinator.read.admission.QueryTicket;
+import io.orthant.server.coordinator.read.admission.RootAdmission;
 import io.orthant.server.coordinator.read.breakdown.IdleTimes;
 import io.orthant.server.coordinator.read.breakdown.TagReport;
 import io.orthant.server.coordinator.read.context.CheckedJob;
@@ -67,7 +67,6 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.IntConsumer;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -104,7 +103,6 @@ public final class QueryCoordinator {
     private final SelectService selectService;
     private final TagCountService tagCountService;
     private final ClientQueues clientQueues;
-    private final Counter refusalCounter;
     private final FairQuota exports;
 
     public QueryCoordinator(
@@ -130,8 +128,9 @@ public final class QueryCoordinator {
                 transport,
                 view,
                 rpc,
-                new Dispatcher(environment, view, rpc, fanOut),
-                environment.metrics().counter("orthant.read.tag.retries"));
+                new Dispatcher(environment, view, rpc, fanOut, new RootAdmission(loop)),
+                environment.metrics().counter("orthant.read.tag.retries"),
+                environment.metrics().counter("orthant.read.refusals"));
         pins = new PinTable(environment, replicas);
         replacedVersions = new ReplacedVersions(environment, replicas);
         repeats = new RepeatedCounts(environment, transport, replicas);
@@ -142,7 +141,6 @@ public final class QueryCoordinator {
         selectService = new SelectService(environment, pins);
         tagCountService = new TagCountService(environment, pins, rpc);
         clientQueues = new ClientQueues(loop);
-        refusalCounter = environment.metrics().counter("orthant.read.refusals");
         exports = new FairQuota(environment.getPool(MemoryUse.EXPORTS));
     }
 
@@ -281,7 +279,7 @@ public final class QueryCoordinator {
         long clientId = options.clientId();
         return submitExport(options, context -> {
             if (!exports.hasRoom(clientId, Export.MEMORY_BYTES)) {
-                return CompletableFuture.failedFuture(createRefusal(
+                return CompletableFuture.failedFuture(services.createRefusal(
                         "this node already streams " + exports.getTotalAmount() / Export.MEMORY_BYTES + " exports, "
                                 + exports.getAmount(clientId) / Export.MEMORY_BYTES + " of them to this client"));
             }
@@ -421,16 +419,14 @@ public final class QueryCoordinator {
     private <T> CompletableFuture<T> submitRequest(
             ReadOptions options, boolean isCheap, Function<ReadContext, CompletableFuture<T>> reader) {
         CompletableFuture<T> result = new CompletableFuture<>();
-        Supplier<OrthantException> refusalFactory =
-                () -> createRefusal("this client has more queries in progress than the cluster can answer in time");
-        QueryTicket ticket = new QueryTicket(clientQueues, services, options, isCheap, result::isDone, refusalFactory);
+        QueryTicket ticket = new QueryTicket(clientQueues, services, options, isCheap, result::isDone);
         if (isCheap) {
             services.environment().workers().getScheduler().recordCount();
         }
         loop.execute(() ->
                 ticket.awaitTurn(() -> runRequest(ticket.getContext(), reader, result, ticket::release), () -> {
                     if (!result.isDone()) {
-                        result.completeExceptionally(refusalFactory.get());
+                        result.completeExceptionally(services.createOverloadRefusal());
                     }
                 }));
         return result;
@@ -489,10 +485,5 @@ public final class QueryCoordinator {
                 endListener.run();
             });
         });
-    }
-
-    private OrthantException createRefusal(String detail) {
-        refusalCounter.increment();
-        return new OrthantException(ErrorCode.OVERLOADED, detail);
     }
 }

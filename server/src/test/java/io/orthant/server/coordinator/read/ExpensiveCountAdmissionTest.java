@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.orthant.bitmap.IdInterval;
 import io.orthant.server.codec.RecordCodec;
 import io.orthant.server.coordinator.read.admission.ClientQueues;
+import io.orthant.server.coordinator.read.admission.WindowLimits;
 import io.orthant.server.runtime.EventLoop;
 import io.orthant.server.simulated.Simulation;
 import java.time.Duration;
@@ -64,7 +65,7 @@ class ExpensiveCountAdmissionTest {
                 new ClientQueues.Key(0, true, IdInterval.ALL),
                 new ClientQueues.Query(
                         loop.getNanoTime() + SECONDS.toNanos(1), () -> false, _ -> {}, () -> isRefused[0] = true),
-                9);
+                WindowLimits.ofEntryNode(9, false));
 
         simulation.runFor(Duration.ofSeconds(1));
 
@@ -101,6 +102,6 @@ class ExpensiveCountAdmissionTest {
                         () -> false,
                         endListener -> activeCounts.add(new ActiveCount(deadlineNanos, endListener)),
                         () -> {}),
-                9);
+                WindowLimits.ofEntryNode(9, false));
     }
 }

@@ -18,25 +18,16 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps as many queries in progress as the cluster has lately completed for this node in {@link #TARGET_NANOS}, plus an
- * allowance. That keeps the replicas busy and their queues short (Little's law). The excess waits here, in one queue per
+ * Keeps as many queries in progress as the cluster has lately completed for this node in a target latency, plus an
+ * allowance ({@link WindowLimits}). That keeps the replicas busy and their queues short (Little's law). The excess waits here, in one queue per
  * client, and is refused if it keeps arriving. See journal/overload.md. Only the event loop may call it.
  */
 public final class ClientQueues {
-    /** The mean latency of a saturated cluster. Passes are then large enough to reach the peak throughput. */
-    private static final long TARGET_NANOS = MILLISECONDS.toNanos(150);
-
     /** The mean latency to which one client can raise that of the others. */
     private static final long CONTENDED_TARGET_NANOS = MILLISECONDS.toNanos(100);
 
     /** Queries end in batches, so a shorter average would be too high just when the next ones start. */
     private static final long AVERAGE_NANOS = MILLISECONDS.toNanos(1_000);
-
-    /** A node's part of a burst starts at once. */
-    private static final int ALLOWANCE = 64;
-
-    /** The allowance of a client that overloads the cluster. The difference is left to the others. */
-    private static final int OVERLOAD_ALLOWANCE = 8;
 
     /** A queue that is not draining after this long is overloaded. A failover ends sooner. */
     private static final long OVERLOAD_NANOS = MILLISECONDS.toNanos(1_000);
@@ -47,11 +38,8 @@ public final class ClientQueues {
      */
     private static final long MAX_QUEUE_DELAY_NANOS = MILLISECONDS.toNanos(600);
 
-    /** An overloaded queue refuses the queries that would take longer than this, including their wait. */
-    private static final long MAX_OVERLOAD_LATENCY_NANOS = TARGET_NANOS + MILLISECONDS.toNanos(50);
-
-    /** So that 300 analysts who share a token, with one query each, are not refused unless they would time out. */
-    private static final int MIN_CLUSTER_QUERY_COUNT = 384;
+    /** An overloaded queue refuses the queries that would wait longer than this. */
+    private static final long MAX_OVERLOAD_WAIT_NANOS = MILLISECONDS.toNanos(50);
 
     /** Under half of the default timeout. Nearer to that, most queries would time out after most of their work. */
     private static final long MAX_LATENCY_NANOS = MILLISECONDS.toNanos(2_000);
@@ -92,18 +80,28 @@ public final class ClientQueues {
     }
 
     private final EventLoop loop;
-    private final FairQuota quota = new FairQuota(MAX_QUERY_COUNT);
+    private final FairQuota quota;
     private final Map<Key, Window> windows = new HashMap<>();
-    private int nodeCount = 1;
 
     public ClientQueues(EventLoop loop) {
-        this.loop = loop;
+        this(loop, MAX_QUERY_COUNT);
     }
 
-    public void submitQuery(Key key, Query query, int currentNodeCount) {
-        nodeCount = Math.max(1, currentNodeCount);
+    ClientQueues(EventLoop loop, int maxQueryCount) {
+        this.loop = loop;
+        quota = new FairQuota(maxQueryCount);
+    }
+
+    public void submitQuery(Key key, Query query, WindowLimits limits) {
+        submitQuery(key, query, limits, false);
+    }
+
+    /** @param followsRefusal whether the client has just overloaded another node's queue, so that its queue here is overloaded too */
+    void submitQuery(Key key, Query query, WindowLimits limits, boolean followsRefusal) {
         if (quota.hasRoom(key.clientId(), 1)) {
-            windows.computeIfAbsent(key.toWindowKey(), Window::new).addQuery(key.clientId(), query);
+            Window window = windows.computeIfAbsent(key.toWindowKey(), windowKey -> new Window(windowKey, limits));
+            window.limits = limits;
+            window.addQuery(key.clientId(), query, followsRefusal);
         } else {
             query.refuser().run();
         }
@@ -114,7 +112,7 @@ public final class ClientQueues {
         private final Key key;
         private final Map<Long, ClientQueue> queues = new HashMap<>();
         private final Set<ClientQueue> backloggedQueues = new LinkedHashSet<>();
-        private final DecayingSum recentCompletions = new DecayingSum(TARGET_NANOS, loop.getNanoTime());
+        private final DecayingSum recentCompletions = new DecayingSum(WindowLimits.TARGET_NANOS, loop.getNanoTime());
         private final DecayingSum averageCompletions = new DecayingSum(AVERAGE_NANOS, loop.getNanoTime());
         private long lastContentionNanos = loop.getNanoTime() - OVERLOAD_NANOS;
         private long lastRefusalNanos = lastContentionNanos;
@@ -122,6 +120,7 @@ public final class ClientQueues {
         /** When a slow count last timed out, or the limit that followed last kept a query waiting. */
         private long lastTimeoutNanos = lastContentionNanos;
 
+        private WindowLimits limits;
         private int queryCount;
         private int activeCount;
 
@@ -130,13 +129,17 @@ public final class ClientQueues {
 
         private boolean isPolling;
 
-        Window(Key key) {
+        Window(Key key, WindowLimits limits) {
             this.key = key;
+            this.limits = limits;
         }
 
-        void addQuery(long clientId, Query query) {
+        void addQuery(long clientId, Query query, boolean followsRefusal) {
             long now = loop.getNanoTime();
             ClientQueue queue = queues.computeIfAbsent(clientId, ClientQueue::new);
+            if (followsRefusal) {
+                queue.lastRefusalNanos = now;
+            }
             if (queue.isOverloaded(now) && queue.getQueryCount() >= getRefusalThreshold(now)) {
                 queue.lastRefusalNanos = now;
                 lastRefusalNanos = now;
@@ -157,7 +160,7 @@ public final class ClientQueues {
             // At a steady rate, the mean age is half of the mean latency.
             if (queues.size() > 1
                     && (now - lastRefusalNanos < OVERLOAD_NANOS
-                            || 2 * (now * activeCount - startNanosSum) > TARGET_NANOS * activeCount)) {
+                            || 2 * (now * activeCount - startNanosSum) > WindowLimits.TARGET_NANOS * activeCount)) {
                 lastContentionNanos = now;
             }
             for (ClientQueue queue = selectQueue(now); queue != null; queue = selectQueue(now)) {
@@ -207,30 +210,26 @@ public final class ClientQueues {
 
         /** Returns the number of all clients' active queries below which {@code queue} may start one. */
         private double getLimit(ClientQueue queue, long now) {
-            boolean isHeavy = queue.getQueryCount() > Math.max(getClusterShare(), queryCount / queues.size());
+            boolean isHeavy = queue.getQueryCount() > Math.max(limits.clusterShare(), queryCount / queues.size());
             if (now - lastContentionNanos < OVERLOAD_NANOS && (isHeavy || queue.isOverloaded(now))) {
                 // The allowances of all nodes add up.
                 return getCompletions(CONTENDED_TARGET_NANOS, now)
-                        + Math.min(OVERLOAD_ALLOWANCE, getClusterShare() / 4.0);
+                        + Math.min(limits.overloadAllowance(), limits.clusterShare() / 4.0);
             }
             return queue.isOverloaded(now)
-                    ? getCompletions(TARGET_NANOS, now) + OVERLOAD_ALLOWANCE
-                    : recentCompletions.getSum(now) + ALLOWANCE;
+                    ? getCompletions(limits.targetNanos(), now) + limits.overloadAllowance()
+                    : recentCompletions.getSum(now) + limits.allowance();
         }
 
         private double getRefusalThreshold(long now) {
             return Math.max(
-                    getCompletions(MAX_OVERLOAD_LATENCY_NANOS, now) + OVERLOAD_ALLOWANCE,
-                    Math.min(getClusterShare(), getCompletions(MAX_LATENCY_NANOS, now)));
+                    getCompletions(limits.targetNanos() + MAX_OVERLOAD_WAIT_NANOS, now) + limits.overloadAllowance(),
+                    Math.min(limits.clusterShare(), getCompletions(MAX_LATENCY_NANOS, now)));
         }
 
         /** Returns how many queries end in {@code nanos} at the average rate. */
         private double getCompletions(long nanos, long now) {
             return averageCompletions.getSum(now) * (double) nanos / (double) AVERAGE_NANOS;
-        }
-
-        private int getClusterShare() {
-            return Math.ceilDiv(MIN_CLUSTER_QUERY_COUNT, nodeCount);
         }
 
         private void startQuery(ClientQueue queue, long now) {
@@ -270,11 +269,13 @@ public final class ClientQueues {
 
         /** The backlog from the start of an overload would otherwise be answered seconds late, and delay all that follows it. */
         private void refuseStaleQueries(ClientQueue queue, long now) {
-            while (queue.waiters.size() > getRefusalThreshold(now)
+            while (!queue.waiters.isEmpty()
+                    && queue.getQueryCount() > getRefusalThreshold(now)
                     && now - queue.waiters.element().arrivalNanos > MAX_QUEUE_DELAY_NANOS) {
                 changeQueryCount(queue, -1);
                 queue.waiters.remove().query().refuser().run();
             }
+            removeIfDrained(queue);
         }
 
         private void changeQueryCount(ClientQueue queue, int change) {

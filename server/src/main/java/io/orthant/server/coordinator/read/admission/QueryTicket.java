@@ -1,18 +1,15 @@
 package io.orthant.server.coordinator.read.admission;
 
-import io.orthant.client.OrthantException;
 import io.orthant.server.coordinator.read.context.ReadContext;
 import io.orthant.server.coordinator.read.context.ReadOptions;
 import io.orthant.server.trace.Stage;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
-import java.util.function.Supplier;
 
 /** Takes one query through the {@link ClientQueues}. Only the event loop may call it. */
 public final class QueryTicket {
     private final ClientQueues queues;
     private final ReadContext context;
-    private final Supplier<OrthantException> refusalFactory;
     private boolean isCheap;
     private Runnable endListener = () -> {};
 
@@ -22,11 +19,9 @@ public final class QueryTicket {
             ReadContext.Services services,
             ReadOptions options,
             boolean isCheap,
-            BooleanSupplier isAbandoned,
-            Supplier<OrthantException> refusalFactory) {
+            BooleanSupplier isAbandoned) {
         this.queues = queues;
         this.isCheap = isCheap;
-        this.refusalFactory = refusalFactory;
         long deadlineNanos = services.environment().loop().getNanoTime() + options.getTimeoutNanos();
         context = new ReadContext(services, options, deadlineNanos, isAbandoned, this::moveToClientWindow);
     }
@@ -48,7 +43,9 @@ public final class QueryTicket {
                             starter.run();
                         },
                         refuser),
-                context.services().view().getNodes().size());
+                WindowLimits.ofEntryNode(
+                        context.services().view().getNodes().size(),
+                        isCheap && context.services().dispatcher().usesRoots()));
     }
 
     /** Ends the query. It may start others, so it needs a task of its own. */
@@ -68,7 +65,9 @@ public final class QueryTicket {
         CompletableFuture<Boolean> turn = new CompletableFuture<>();
         context.services().environment().loop().execute(() -> {
             release();
-            awaitTurn(() -> turn.complete(true), () -> turn.completeExceptionally(refusalFactory.get()));
+            awaitTurn(
+                    () -> turn.complete(true),
+                    () -> turn.completeExceptionally(context.services().createOverloadRefusal()));
         });
         return turn;
     }

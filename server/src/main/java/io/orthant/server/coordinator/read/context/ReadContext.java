@@ -61,7 +61,17 @@ public record ReadContext(
             ClusterView view,
             RpcClient rpc,
             Dispatcher dispatcher,
-            Counter tagRetryCounter) {
+            Counter tagRetryCounter,
+            Counter refusalCounter) {
+        public OrthantException createRefusal(String detail) {
+            refusalCounter.increment();
+            return new OrthantException(ErrorCode.OVERLOADED, detail);
+        }
+
+        public OrthantException createOverloadRefusal() {
+            return createRefusal("this client has more queries in progress than the cluster can answer in time");
+        }
+
         /**
          * Returns the account in which all exports of a client wait for their next step, while no timeout runs. Steps that have
          * begun have accounts of their own, so they do not queue behind these.
@@ -168,6 +178,9 @@ public record ReadContext(
     OrthantException createFailure(JobResult result) {
         if (result.status() == JobResult.Status.TIMEOUT) {
             return createTimeout();
+        }
+        if (result.status() == JobResult.Status.OVERLOADED) {
+            return services.createOverloadRefusal();
         }
         probe.recordUnavailableRange();
         List<IdInterval> intervals = result.unavailableIntervals();

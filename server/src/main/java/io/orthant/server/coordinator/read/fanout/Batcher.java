@@ -52,8 +52,11 @@ final class Batcher {
     /** A longer backlog is an overload or a fault, which admission control and hedging handle. */
     static final long MAX_BURST_NANOS = MILLISECONDS.toNanos(200);
 
+    /** Queries with equal keys may share a batch. */
+    private record Key(Scope scope, long clientId) {}
+
     private final class ScopeQueue {
-        final Scope scope;
+        final Key key;
         final ArrayDeque<Query> queries = new ArrayDeque<>();
         final Pacer pacer = new Pacer(loop, pacing, this::flush);
         int inFlightQueryCount;
@@ -66,8 +69,8 @@ final class Batcher {
         long firstArrivalNanos;
         boolean isTimerSet;
 
-        ScopeQueue(Scope scope) {
-            this.scope = scope;
+        ScopeQueue(Key key) {
+            this.key = key;
         }
 
         /** Returns the number of messages that delay the next flush. */
@@ -87,7 +90,7 @@ final class Batcher {
             }
             if (taken.isEmpty()) {
                 if (inFlightQueryCount == 0) {
-                    queuesByScope.remove(scope, this);
+                    queuesByKey.remove(key, this);
                 }
                 return 0;
             }
@@ -99,9 +102,15 @@ final class Batcher {
             Batch batch = new Batch(taken, () -> releaseSlot(taken.size()), this::isInBurst);
             batch.setCompletionListener(() -> unfinishedCount--);
             int messageCount = batchStarter.applyAsInt(batch);
-            return messageCount > maxUnpacedMessageCount
-                    ? Math.max(messageCount, messageCount * unfinishedCount / USUAL_UNFINISHED_COUNT)
-                    : 0;
+            if (messageCount <= maxUnpacedMessageCount) {
+                return 0;
+            }
+            if (taken.size() == MAX_BATCH_SIZE) {
+                // A longer pause would not enlarge the batches, and only limit the rate.
+                return messageCount;
+            }
+            double backlogFactor = Math.max(1, (double) unfinishedCount / USUAL_UNFINISHED_COUNT);
+            return (int) (messageCount * Math.max(backlogFactor, loopLoad.getPauseFactor()));
         }
 
         boolean isBatchDue() {
@@ -158,11 +167,12 @@ final class Batcher {
 
     private final EventLoop loop;
     private final Pacing pacing;
+    private final LoopLoad loopLoad;
     private final Stage waitStage;
     private final IntSupplier pipelineDepth;
     private final int maxUnpacedMessageCount;
     private final ToIntFunction<Batch> batchStarter;
-    private final Map<Scope, ScopeQueue> queuesByScope = new HashMap<>();
+    private final Map<Key, ScopeQueue> queuesByKey = new HashMap<>();
 
     /**
      * @param waitStage {@code ENTRY_BATCH} if queries come from clients. At a delegate, every late node would look like a burst, and a burst
@@ -180,6 +190,7 @@ final class Batcher {
         this.pipelineDepth = pipelineDepth;
         this.maxUnpacedMessageCount = maxUnpacedMessageCount;
         loop = environment.loop();
+        loopLoad = new LoopLoad(loop);
         pacing = Pacing.forReadFrames(environment.workers());
         this.batchStarter = batchStarter;
         this.waitStage = waitStage;
@@ -187,7 +198,13 @@ final class Batcher {
 
     /** The caller bounds the number of unfinished queries. */
     void submitQuery(Query query) {
-        ScopeQueue queue = queuesByScope.computeIfAbsent(query.scope(), ScopeQueue::new);
+        submitQuery(query, false);
+    }
+
+    /** @param separatesClients whether the query may share a batch only with others of its client */
+    void submitQuery(Query query, boolean separatesClients) {
+        Key key = new Key(query.scope(), separatesClients ? query.job().clientId() : 0);
+        ScopeQueue queue = queuesByKey.computeIfAbsent(key, ScopeQueue::new);
         if (queue.queries.isEmpty()) {
             queue.firstArrivalNanos = loop.getNanoTime();
         }

@@ -28,11 +28,9 @@ final class DelegateService {
     /** A substitute gets about a hundredth of the target rate, to stay compiled. */
     private static final double MIN_MEASURED_WIDTH = 0.1;
 
-    /** Two seconds of queries at the saturation rate of the largest profile (I8). */
-    private static final int MAX_QUERY_COUNT = 16_384;
-
     private final EventLoop loop;
     private final ClusterView view;
+    private final QueryGate gate;
     private final Batcher batcher;
     private final StallNotifier stallNotifier = new StallNotifier();
     private final int targetRequestsPerSecond;
@@ -47,11 +45,13 @@ final class DelegateService {
             ClusterView view,
             Stage waitStage,
             int pipelineDepth,
+            QueryGate gate,
             ToIntBiFunction<Batch, Runnable> batchStarter) {
         loop = environment.loop();
         targetRequestsPerSecond = TARGET_REQUESTS_PER_SECOND_AND_CORE
                 * Math.min(MAX_USED_CORE_COUNT, environment.workers().getParallelism());
         this.view = view;
+        this.gate = gate;
         batcher = new Batcher(
                 environment,
                 waitStage,
@@ -63,7 +63,7 @@ final class DelegateService {
 
     void handleRequest(Request.Delegate request, RpcServer.ActiveCall call) {
         List<Job> jobs = request.jobs();
-        if (!view.isReady() || jobs.isEmpty() || queryCount + jobs.size() > MAX_QUERY_COUNT) {
+        if (!view.isReady() || jobs.isEmpty() || queryCount + jobs.size() > QueryGate.MAX_QUERY_COUNT) {
             call.respond(new Response.Refusal());
             return;
         }
@@ -74,7 +74,7 @@ final class DelegateService {
         int[] pendingCount = {jobs.size()};
         for (int index = 0; index < jobs.size(); index++) {
             int jobIndex = index;
-            batcher.submitQuery(new Query(
+            Query query = new Query(
                     jobs.get(index),
                     request.scope(),
                     request.role() == Request.DelegateRole.BULK_AGGREGATOR ? Query.Mode.SHARED_BULK : Query.Mode.SHARED,
@@ -88,7 +88,9 @@ final class DelegateService {
                             stallNotifier.removeCall(request.scope(), call);
                             call.respond(new Response.DelegateResult(List.of(results), suggestedWidth));
                         }
-                    }));
+                    });
+            gate.admitQuery(
+                    query, Math.max(request.width(), suggestedWidth), request.followsRefusal(), batcher::submitQuery);
         }
     }
 

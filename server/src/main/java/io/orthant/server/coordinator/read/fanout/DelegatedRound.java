@@ -73,7 +73,7 @@ final class DelegatedRound {
     }
 
     private void sendSlice(SliceRead read, String nodeId) {
-        Request request = new Request.Delegate(batch.getJobs(), read.slice.scope(), delegator.role, delegator.width);
+        Request request = delegator.createRequest(batch.getJobs(), read.slice);
         int attemptIndex = read.getAttemptCount();
         HedgePolicy.Attempt attempt =
                 attempts.sendRequest(nodeId, request, true, response -> handleResponse(read, attemptIndex, response));
@@ -93,6 +93,9 @@ final class DelegatedRound {
 
     private void addResult(SliceRead read, Response.DelegateResult result) {
         read.isDone = true;
+        if (result.results().stream().anyMatch(jobResult -> jobResult.status() == JobResult.Status.OVERLOADED)) {
+            delegator.recordRefusal(batch.getJobs().getFirst().clientId());
+        }
         if (read == reads.getFirst()) {
             delegator.width = result.width();
         }

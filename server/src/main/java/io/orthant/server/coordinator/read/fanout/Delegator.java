@@ -2,6 +2,7 @@ package io.orthant.server.coordinator.read.fanout;
 
 import io.orthant.bitmap.IdInterval;
 import io.orthant.raft.Configuration;
+import io.orthant.server.coordinator.read.protocol.Job;
 import io.orthant.server.coordinator.read.protocol.Request;
 import io.orthant.server.coordinator.read.protocol.Request.DelegateRole;
 import io.orthant.server.coordinator.read.protocol.Scope;
@@ -41,6 +42,9 @@ final class Delegator {
     /** In a large cluster. Each further one would start cold, and connect to all nodes below it. They span three zones. */
     private static final int MAX_SUBSTITUTE_COUNT = 5;
 
+    /** The requests of a refused client say so for this long. A new root or a substitute would otherwise start with a full window. */
+    private static final long REFUSAL_NOTICE_NANOS = TimeUnit.SECONDS.toNanos(1);
+
     final String nodeId;
     final EventLoop loop;
     final Ticker ticker;
@@ -60,6 +64,8 @@ final class Delegator {
     private final RandomGenerator random;
     private final int senderHash;
     private long nextWarmUpNanos;
+    private long refusedClientId;
+    private long refusalNoticeEndNanos;
 
     /** A batch that involves few nodes goes to {@code reader} instead. */
     Delegator(
@@ -80,6 +86,7 @@ final class Delegator {
         random = environment.random();
         senderHash = new SplittableRandom(nodeId.hashCode()).nextInt();
         nextWarmUpNanos = loop.getNanoTime();
+        refusalNoticeEndNanos = loop.getNanoTime();
         hedgeRule = new DelegateHedgeRule(rpc.getDetector());
         hedgePolicy = new HedgePolicy(rpc, hedgeRule, environment.metrics());
         this.role = role;
@@ -131,6 +138,17 @@ final class Delegator {
 
     private List<Slicer.Slice> listSlicesOfLargeCluster() {
         return view.isReady() && isClusterLarge() ? slicer.getSlices(IdInterval.ALL) : List.of();
+    }
+
+    Request createRequest(List<Job> jobs, Slicer.Slice slice) {
+        boolean followsRefusal =
+                jobs.getFirst().clientId() == refusedClientId && loop.getNanoTime() - refusalNoticeEndNanos < 0;
+        return new Request.Delegate(jobs, slice.scope(), role, width, followsRefusal);
+    }
+
+    void recordRefusal(long clientId) {
+        refusedClientId = clientId;
+        refusalNoticeEndNanos = loop.getNanoTime() + REFUSAL_NOTICE_NANOS;
     }
 
     /** If no candidate is left, returns {@link #findLastResort}. */
@@ -210,7 +228,7 @@ final class Delegator {
         String usualNodeId = getUsualDelegate(slice);
         String substituteNodeId = findDelegate(slice, candidate -> !candidate.equals(usualNodeId));
         if (substituteNodeId != null) {
-            Request request = new Request.Delegate(List.of(batch.getJobs().getFirst()), slice.scope(), role, width);
+            Request request = createRequest(List.of(batch.getJobs().getFirst()), slice);
             rpc.sendRequest(substituteNodeId, request, nextWarmUpNanos, _ -> {});
         }
     }

@@ -10,6 +10,7 @@ import io.orthant.server.coordinator.read.rpc.RpcServer;
 import io.orthant.server.placement.cluster.ClusterView;
 import io.orthant.server.runtime.Environment;
 import io.orthant.server.trace.Stage;
+import java.util.function.BooleanSupplier;
 
 /** Runs queries, batched and through delegates where that saves messages. Only the event loop may call it. */
 public final class Dispatcher {
@@ -22,6 +23,7 @@ public final class Dispatcher {
     /** Aggregators limit their own rounds. A root that also waited would pass its queries on in bursts. */
     private static final int ROOT_PIPELINE_DEPTH = 64;
 
+    private final BooleanSupplier isDirect;
     private final QuorumReader reader;
     private final Batcher entryBatcher;
     private final DelegateService forwardingService;
@@ -29,8 +31,9 @@ public final class Dispatcher {
     private final Delegator bulkTree;
     private final DelegateService bulkService;
 
-    public Dispatcher(Environment environment, ClusterView view, RpcClient rpc, FanOut fanOut) {
-        reader = new QuorumReader(environment, view, rpc, () -> fanOut.isDirect(view));
+    public Dispatcher(Environment environment, ClusterView view, RpcClient rpc, FanOut fanOut, QueryGate rootGate) {
+        isDirect = () -> fanOut.isDirect(view);
+        reader = new QuorumReader(environment, view, rpc, isDirect);
         Delegator forwarder = new Delegator(environment, view, rpc, reader, DelegateRole.ROOT, fanOut);
         Delegator tree = new Delegator(environment, view, rpc, reader, DelegateRole.AGGREGATOR, fanOut);
         bulkTree = new Delegator(environment, view, rpc, reader, DelegateRole.BULK_AGGREGATOR, fanOut);
@@ -53,21 +56,28 @@ public final class Dispatcher {
                 view,
                 Stage.ROOT_BATCH,
                 ROOT_PIPELINE_DEPTH,
+                rootGate,
                 (batch, stallListener) -> Math.max(tree.startBatch(batch, stallListener), fanOut.minCellSize()));
-        aggregatorService =
-                new DelegateService(environment, view, Stage.CELL_BATCH, PIPELINE_DEPTH, reader::startBatch);
-        bulkService = new DelegateService(environment, view, Stage.CELL_BATCH, 1, reader::startBatch);
+        aggregatorService = new DelegateService(
+                environment, view, Stage.CELL_BATCH, PIPELINE_DEPTH, QueryGate.OPEN, reader::startBatch);
+        bulkService = new DelegateService(environment, view, Stage.CELL_BATCH, 1, QueryGate.OPEN, reader::startBatch);
     }
 
     /** Runs {@code query}, whose scope must be at most one interval. The caller bounds the number of unfinished queries. */
     public void submitQuery(Query query) {
         if (query.mode() == Query.Mode.SHARED) {
-            entryBatcher.submitQuery(query);
+            // A root queues each client separately, and responds once all jobs of a request have ended.
+            entryBatcher.submitQuery(query, usesRoots());
         } else if (query.mode() == Query.Mode.SHARED_BULK) {
             bulkTree.startBatch(new Batch(query));
         } else {
             reader.startBatch(new Batch(query));
         }
+    }
+
+    /** Returns whether counts over all IDs go through a root. */
+    public boolean usesRoots() {
+        return !isDirect.getAsBoolean();
     }
 
     public void handleDelegate(Request.Delegate request, RpcServer.ActiveCall call) {

@@ -31,7 +31,9 @@ public record JobResult(
         /** The job must be repeated in the next {@link CostClass}. */
         DEFERRED,
         TIMEOUT,
-        UNAVAILABLE
+        UNAVAILABLE,
+        /** A root has refused the job, and no other should get it. */
+        OVERLOADED
     }
 
     /** Returns the result of {@code job} over no range, which is the identity of {@link #merge}. */

@@ -30,8 +30,14 @@ public sealed interface Request {
      * Asks a node to coordinate {@code jobs} over {@code scope}, batched with those of other senders.
      *
      * @param width the number of delegates over which the sender assumes that requests for this scope are spread
+     * @param followsRefusal whether a root has just refused jobs of the same client
      */
-    record Delegate(List<Job> jobs, Scope scope, DelegateRole role, int width) implements Request {}
+    record Delegate(List<Job> jobs, Scope scope, DelegateRole role, int width, boolean followsRefusal)
+            implements Request {
+        public Delegate(List<Job> jobs, Scope scope, DelegateRole role, int width) {
+            this(jobs, scope, role, width, false);
+        }
+    }
 
     enum DelegateRole {
         /** May delegate slices of the scope in turn. */

@@ -7,6 +7,16 @@ import org.jspecify.annotations.Nullable;
 
 /** The answer to a {@link Request}. */
 public sealed interface Response {
+    /** Returns whether the node has done none of the work, so the latency says nothing about that of other requests. */
+    default boolean isRefusal() {
+        return this instanceof Refusal
+                || (this instanceof DelegateResult delegated
+                        && delegated.results().stream()
+                                .anyMatch(result -> result.status() == JobResult.Status.OVERLOADED)
+                        && delegated.results().stream()
+                                .noneMatch(result -> result.status() == JobResult.Status.COMPLETE));
+    }
+
     /**
      * Answers a frame.
      *

@@ -119,10 +119,7 @@ public final class HedgePolicy {
                 attempt.hasStalled = attempt.isStalled();
                 attempt.call = null;
                 attempt.responseNanos = ticker.getObservedNanos();
-                if (isExpensive
-                        && !(response instanceof Response.Refusal)
-                        && ++responseCount * 2 >= expensiveCount
-                        && medianNanos < 0) {
+                if (isExpensive && !response.isRefusal() && ++responseCount * 2 >= expensiveCount && medianNanos < 0) {
                     medianNanos = ticker.getObservedNanos() - attempt.sentNanos;
                     if (batch.getMode() == Query.Mode.SHARED) {
                         sampleCount = Math.min(sampleCount + 1, TYPICAL_SAMPLE_COUNT);

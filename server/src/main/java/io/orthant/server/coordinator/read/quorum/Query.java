@@ -31,6 +31,10 @@ public record Query(
         this(job, scope, mode, deadlineNanos, isAbandoned, Trace.DISABLED, callback);
     }
 
+    public Query withCallback(Consumer<JobResult> newCallback) {
+        return new Query(job, scope, mode, deadlineNanos, isAbandoned, trace, newCallback);
+    }
+
     public enum Mode {
         /** Interactive and cheap, so it shares frames with other queries. */
         SHARED,

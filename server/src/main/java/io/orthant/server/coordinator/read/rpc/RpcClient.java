@@ -25,6 +25,17 @@ public final class RpcClient {
     /** Connections report their failures, so retransmission only covers a dropped reply and may be slow. */
     private static final long RETRANSMIT_NANOS = MILLISECONDS.toNanos(400);
 
+    /**
+     * A request is also given this multiple of the usual latency. In an overload most would otherwise be sent again, and a copy that
+     * crosses the reply is executed again. See journal/root-admission.md.
+     */
+    private static final int RETRANSMIT_LATENCY_FACTOR = 2;
+
+    /** The response to a single expensive request must not delay the next retransmissions for long. */
+    private static final long MAX_LATENCY_SAMPLE_NANOS = MILLISECONDS.toNanos(1_000);
+
+    private static final int LATENCY_SAMPLE_DIVISOR = 4;
+
     /** The age of a request at which its node is probed, if nothing else shows that the node is late. */
     private static final long PROBE_AGE_NANOS = MILLISECONDS.toNanos(25);
 
@@ -91,6 +102,7 @@ public final class RpcClient {
     private final FailureDetector detector;
     private final Map<Long, PendingCall> pendingCalls = new LinkedHashMap<>();
     private boolean isPolling;
+    private long usualLatencyNanos;
 
     /** Starts at random, since a reply to a call from before a restart would pass as fresh evidence (I4). */
     private long nextCallId;
@@ -108,6 +120,9 @@ public final class RpcClient {
             PendingCall call = findAnsweredCall(sender, reply.callId());
             if (call != null) {
                 call.remoteTimes = reply.times();
+                if (!reply.response().isRefusal()) {
+                    recordLatency(ticker.getObservedNanos() - call.startNanos);
+                }
                 completeCall(reply.callId(), reply.response());
             }
         });
@@ -187,6 +202,11 @@ public final class RpcClient {
         return call != null && call.nodeId.equals(senderNodeId) ? call : null;
     }
 
+    private void recordLatency(long latencyNanos) {
+        usualLatencyNanos +=
+                (Math.min(latencyNanos, MAX_LATENCY_SAMPLE_NANOS) - usualLatencyNanos) / LATENCY_SAMPLE_DIVISOR;
+    }
+
     private void completeCall(long callId, Response response) {
         PendingCall call = pendingCalls.remove(callId);
         if (call != null) {
@@ -197,11 +217,12 @@ public final class RpcClient {
     private boolean pollCalls() {
         long observedNanos = ticker.getObservedNanos();
         long now = loop.getNanoTime();
+        long retransmitNanos = RETRANSMIT_NANOS + RETRANSMIT_LATENCY_FACTOR * usualLatencyNanos;
         for (PendingCall call : pendingCalls.values()) {
             if (now - call.deadlineNanos >= 0) {
                 call.refuseLater();
             } else if (observedNanos - call.lastSendNanos
-                    >= RETRANSMIT_NANOS + (call.lastSendNanos - call.startNanos) / 2) {
+                    >= retransmitNanos + (call.lastSendNanos - call.startNanos) / 2) {
                 call.transmit();
             } else if (observedNanos - call.startNanos
                     >= (call.request instanceof Request.Delegate ? DELEGATE_PROBE_AGE_NANOS : PROBE_AGE_NANOS)) {

@@ -109,6 +109,28 @@ class ClientQueuesTest {
         assertThat(maxLatencyNanos).isLessThan(MILLISECONDS.toNanos(10));
     }
 
+    /** The latency does not depend on the load, so a window below 230 ms of completions only lowers the rate. */
+    @Test
+    void overloadBehindARootKeepsAHighRateDespiteAFixedLatency() {
+        for (int millis = 0; millis < 10_000; millis++) {
+            completedCount = millis == 9_000 ? 0 : completedCount;
+            queues.submitQuery(
+                    new ClientQueues.Key(0, true, IdInterval.ALL),
+                    new ClientQueues.Query(
+                            loop.getNanoTime() + MILLISECONDS.toNanos(5_000),
+                            () -> false,
+                            endListener -> loop.schedule(MILLISECONDS.toNanos(230), () -> {
+                                completedCount++;
+                                endListener.run();
+                            }),
+                            () -> refusedCounts[0]++),
+                    WindowLimits.ofEntryNode(12, true));
+            simulation.runFor(Duration.ofMillis(1));
+        }
+
+        assertThat(completedCount).isGreaterThan(800);
+    }
+
     private void measureOverload(int warmUpMillis, int arrivalGapMillis) {
         runLoad(warmUpMillis, arrivalGapMillis);
         completedCount = 0;
@@ -162,6 +184,6 @@ class ClientQueuesTest {
                     }
                 },
                 () -> refusedCounts[clientId]++);
-        queues.submitQuery(new ClientQueues.Key(clientId, true, interval), query, 9);
+        queues.submitQuery(new ClientQueues.Key(clientId, true, interval), query, WindowLimits.ofEntryNode(9, false));
     }
 }

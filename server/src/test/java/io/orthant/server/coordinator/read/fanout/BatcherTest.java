@@ -6,9 +6,12 @@ import io.orthant.bitmap.IdInterval;
 import io.orthant.server.codec.RecordCodec;
 import io.orthant.server.coordinator.read.protocol.Computation;
 import io.orthant.server.coordinator.read.protocol.Job;
+import io.orthant.server.coordinator.read.protocol.JobResult;
 import io.orthant.server.coordinator.read.protocol.Scope;
 import io.orthant.server.coordinator.read.quorum.Batch;
 import io.orthant.server.coordinator.read.quorum.Query;
+import io.orthant.server.runtime.Environment;
+import io.orthant.server.simulated.CostModel;
 import io.orthant.server.simulated.Simulation;
 import io.orthant.server.trace.Stage;
 import java.time.Duration;
@@ -98,6 +101,47 @@ class BatcherTest {
         simulation.runFor(Duration.ofNanos(Batcher.MAX_BURST_NANOS));
         submitQueries(100);
         assertThat(batches).hasSize(2).noneMatch(Batch::isInBurst);
+    }
+
+    @Test
+    void busyEventLoopStretchesThePauses() {
+        Environment environment = startPacedBatcher();
+        assertThat(countBatchesOfOneSecond(environment, 0)).isGreaterThan(70);
+        assertThat(countBatchesOfOneSecond(environment, 9)).isLessThan(45);
+        assertThat(countBatchesOfOneSecond(environment, 0)).isGreaterThan(65);
+    }
+
+    @Test
+    void fullBatchesKeepTheShortestPause() {
+        var _ = countBatchesOfOneSecond(startPacedBatcher(), 9);
+        batches.clear();
+
+        submitQueries(6 * 128);
+        simulation.runFor(Duration.ofMillis(110));
+
+        assertThat(listBatchSizes()).filteredOn(size -> size == 128).hasSize(6);
+    }
+
+    /** Its batches end at once, and are followed by a pause of 12 ms. A task takes 0.1 ms. */
+    private Environment startPacedBatcher() {
+        Environment environment = simulation.addMachine("n2").startProcess().getEnvironment();
+        simulation.setCostModel(new CostModel(0, 0, 100_000, 0, 0, 1, 0, 0));
+        batcher = new Batcher(environment, Stage.ROOT_BATCH, () -> PIPELINE_DEPTH, 0, batch -> {
+            batches.add(batch);
+            batch.complete(Collections.nCopies(
+                    batch.getJobs().size(), JobResult.ofNoRange(QUERY.job(), JobResult.Status.COMPLETE)));
+            return 20;
+        });
+        return environment;
+    }
+
+    private int countBatchesOfOneSecond(Environment environment, int tasksPerMillisecond) {
+        batches.clear();
+        for (int millis = 0; millis < 1_000; millis++) {
+            Collections.<Runnable>nCopies(tasksPerMillisecond, () -> {}).forEach(environment.loop()::execute);
+            submitQueries(1);
+        }
+        return batches.size();
     }
 
     private Batcher createBatcher(String nodeId, Stage stage) {

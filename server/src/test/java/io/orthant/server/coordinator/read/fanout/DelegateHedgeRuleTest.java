@@ -8,6 +8,7 @@ import io.orthant.server.codec.RecordCodec;
 import io.orthant.server.coordinator.read.ReadMessages;
 import io.orthant.server.coordinator.read.protocol.Computation;
 import io.orthant.server.coordinator.read.protocol.Job;
+import io.orthant.server.coordinator.read.protocol.JobResult;
 import io.orthant.server.coordinator.read.protocol.Message;
 import io.orthant.server.coordinator.read.protocol.Request;
 import io.orthant.server.coordinator.read.protocol.Response;
@@ -16,6 +17,7 @@ import io.orthant.server.coordinator.read.quorum.Batch;
 import io.orthant.server.coordinator.read.quorum.HedgePolicy;
 import io.orthant.server.coordinator.read.quorum.Query;
 import io.orthant.server.coordinator.read.rpc.RpcClient;
+import io.orthant.server.coordinator.read.rpc.RpcServer;
 import io.orthant.server.rpc.FailureDetector;
 import io.orthant.server.simulated.*;
 import io.orthant.server.simulated.SimulatedProcess;
@@ -73,6 +75,22 @@ class DelegateHedgeRuleTest {
         simulation.runFor(Duration.ofSeconds(1));
 
         assertThat(attempts).allMatch(HedgePolicy.Attempt::isAwaited);
+    }
+
+    @Test
+    void refusalOfAnOverloadedRootDoesNotLowerTheTypicalLatency() {
+        raiseTypicalLatency();
+        long typicalNanos = policy.getTypicalNanos();
+        SimulatedProcess root = simulation.addMachine("overloaded").startProcess();
+        JobResult refusal = JobResult.ofNoRange(new Job(new Computation.Count("a")), JobResult.Status.OVERLOADED);
+        new RpcServer(root.getEnvironment().loop(), root.getTransport())
+                .start((_, call) -> call.respond(new Response.DelegateResult(List.of(refusal), 1)));
+
+        List<HedgePolicy.Attempt> attempts = startRound(List.of("overloaded"));
+        simulation.runFor(Duration.ofMillis(20));
+
+        assertThat(attempts).noneMatch(HedgePolicy.Attempt::isOpen);
+        assertThat(policy.getTypicalNanos()).isEqualTo(typicalNanos);
     }
 
     private void raiseTypicalLatency() {

@@ -43,6 +43,34 @@ class RpcClientTest {
         assertThat(sendRequest(client)).isEqualTo(expected);
     }
 
+    /** A copy would reach the server after its reply has left. */
+    @Test
+    void requestOfTheUsualLatencyIsExecutedOnce() {
+        RpcClient client = startClient(simulation.addMachine("n1").startProcess());
+        SimulatedProcess serverProcess = simulation.addMachine("n2").startProcess();
+        startClient(serverProcess);
+        EventLoop serverLoop = serverProcess.getEnvironment().loop();
+        int[] executionCount = {0};
+        new RpcServer(serverLoop, serverProcess.getTransport()).start((_, call) -> {
+            executionCount[0]++;
+            serverLoop.schedule(
+                    Duration.ofMillis(350).toNanos(), () -> call.respond(new Response.DelegateResult(List.of(), 1)));
+        });
+        simulation
+                .getNetwork()
+                .setInterceptor((_, _, _) -> Duration.ofMillis(50).toNanos());
+        sendRequest(client);
+        simulation.runFor(Duration.ofSeconds(1));
+        executionCount[0] = 0;
+
+        for (int index = 0; index < 5; index++) {
+            assertThat(sendRequest(client)).isInstanceOf(Response.DelegateResult.class);
+        }
+        simulation.runFor(Duration.ofSeconds(1));
+
+        assertThat(executionCount[0]).isEqualTo(5);
+    }
+
     @Test
     void slowNodeGetsFewProbes() {
         FailureDetector detector =
