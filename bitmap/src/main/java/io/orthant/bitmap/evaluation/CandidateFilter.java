@@ -4,7 +4,7 @@ import io.orthant.bitmap.kernel.Bitsets;
 import io.orthant.bitmap.kernel.ListFilter;
 
 /**
- * Collects the values of a group's lists in one tile that are {@linkplain Node.Candidates candidates}, so that the group need not set or count
+ * Collects the values of a group's lists in one tile at a time that are {@linkplain Node.Candidates candidates}, so that the group need not set or count
  * the others. It takes scratch memory.
  */
 final class CandidateFilter {
@@ -15,7 +15,7 @@ final class CandidateFilter {
     private static final double MAX_SUMMARY_SELECTIVITY = 0.025;
 
     /** Fewer values of a tile do not repay the summary. */
-    static final int MIN_VALUES = 256;
+    private static final int MIN_VALUES = 256;
 
     // Shorter lists are scattered as fast as they are filtered, with a summary and without.
     private static final int MIN_SUMMARY_LENGTH = 48;
@@ -25,24 +25,30 @@ final class CandidateFilter {
     int count;
 
     private final OperandTable table;
-    private final int tile;
-    private final long bitset;
+    private final int fromTile;
+    private final long bitsets;
 
-    /** 0 if there is none. */
-    private final long summary;
+    /** One for each tile, or 0 if there are none. */
+    private final long summaries;
 
-    /** @param bitset the candidates in {@code tile}, which are the share {@code selectivity} of the rows */
-    CandidateFilter(Workspace workspace, OperandTable table, int tile, long bitset, double selectivity) {
+    /** @param bitsets the candidates in the tiles, which are the share {@code selectivity} of the rows */
+    CandidateFilter(
+            Workspace workspace, OperandTable table, int fromTile, int toTile, long bitsets, double selectivity) {
         this.table = table;
-        this.tile = tile;
-        this.bitset = bitset;
-        long valueCount = table.countValues(tile, tile + 1);
-        values = workspace.scratch.allocate(valueCount * Character.BYTES);
-        if (ListFilter.IS_VECTORIZED && selectivity <= MAX_SUMMARY_SELECTIVITY && valueCount >= MIN_VALUES) {
-            summary = workspace.scratch.allocate(ListFilter.SUMMARY_BYTES);
-            ListFilter.writeSummary(summary, bitset);
+        this.fromTile = fromTile;
+        this.bitsets = bitsets;
+        long maxValueCount = 0;
+        for (int tile = fromTile; tile < toTile; tile++) {
+            maxValueCount = Math.max(maxValueCount, table.countValues(tile, tile + 1));
+        }
+        values = workspace.scratch.allocate(maxValueCount * Character.BYTES);
+        if (ListFilter.IS_VECTORIZED && selectivity <= MAX_SUMMARY_SELECTIVITY && maxValueCount >= MIN_VALUES) {
+            summaries = workspace.scratch.allocate((long) (toTile - fromTile) * ListFilter.SUMMARY_BYTES);
+            for (int tile = fromTile; tile < toTile; tile++) {
+                ListFilter.writeSummary(getSummary(tile), getBitset(tile));
+            }
         } else {
-            summary = 0;
+            summaries = 0;
         }
     }
 
@@ -50,28 +56,41 @@ final class CandidateFilter {
         return Math.min(1, candidates.count() / ((double) tileCount * Bitsets.BITS));
     }
 
-    boolean isFasterThanScattering(int list) {
-        return ListFilter.IS_VECTORIZED
-                && !table.isMergedList(list)
-                && table.getLength(list, tile) >= (summary == 0 ? MIN_EXACT_LENGTH : MIN_SUMMARY_LENGTH);
+    /** Returns whether a union with {@code tileValueCount} values per tile may gain from a filter. */
+    static boolean isFasterThanScattering(double selectivity, long tileValueCount) {
+        return ListFilter.IS_VECTORIZED && selectivity <= MAX_SELECTIVITY && tileValueCount >= MIN_VALUES;
     }
 
-    /** May also add some values that are no candidates. */
-    void addList(int list) {
+    /** Returns whether filtering that list is faster than scattering it. */
+    boolean acceptsList(int list, int tile) {
+        return !table.isMergedList(list)
+                && table.getLength(list, tile) >= (summaries == 0 ? MIN_EXACT_LENGTH : MIN_SUMMARY_LENGTH);
+    }
+
+    /** May also add some values that are no candidates. All values since {@link #count} was 0 must be of one tile. */
+    void addList(int list, int tile) {
         long source = table.getValues(list, tile);
         int length = table.getLength(list, tile);
         if (table.isMergedList(list)) {
-            count = ListFilter.appendMembers(values, count, source, length, bitset);
-        } else if (summary == 0) {
-            count = ListFilter.appendSortedMembers(values, count, source, length, bitset);
+            count = ListFilter.appendMembers(values, count, source, length, getBitset(tile));
+        } else if (summaries == 0) {
+            count = ListFilter.appendSortedMembers(values, count, source, length, getBitset(tile));
         } else {
-            count = ListFilter.appendBySummary(values, count, source, length, summary);
+            count = ListFilter.appendBySummary(values, count, source, length, getSummary(tile));
         }
     }
 
-    void removeOtherValues() {
-        if (summary != 0) {
-            count = ListFilter.appendMembers(values, 0, values, count, bitset);
+    void removeOtherValues(int tile) {
+        if (summaries != 0) {
+            count = ListFilter.appendMembers(values, 0, values, count, getBitset(tile));
         }
+    }
+
+    private long getBitset(int tile) {
+        return bitsets + (long) (tile - fromTile) * Bitsets.BYTES;
+    }
+
+    private long getSummary(int tile) {
+        return summaries + (long) (tile - fromTile) * ListFilter.SUMMARY_BYTES;
     }
 }

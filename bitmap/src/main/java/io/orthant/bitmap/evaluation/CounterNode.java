@@ -147,7 +147,7 @@ final class CounterNode extends GroupNode {
         long valueCount = table.countValues(tile, tile + 1);
         long position = workspace.scratch.getPosition();
         CandidateFilter filter =
-                candidates == 0 ? null : new CandidateFilter(workspace, table, tile, candidates, selectivity);
+                candidates == 0 ? null : new CandidateFilter(workspace, table, tile, tile + 1, candidates, selectivity);
         double maxLength = MAX_INCREMENTS_PER_TILE / (filter == null ? 1 : selectivity);
         for (int list = 0; list < table.listCount; list++) {
             int length = table.getLength(list, tile);
@@ -158,11 +158,11 @@ final class CounterNode extends GroupNode {
                 counters.addValues(table.getValues(list, tile), length);
                 workspace.cost += length * Costs.VALUE;
             } else {
-                filter.addList(list);
+                filter.addList(list, tile);
             }
         }
         if (filter != null) {
-            filter.removeOtherValues();
+            filter.removeOtherValues(tile);
             counters.addValues(filter.values, filter.count);
             workspace.cost += 2L * filter.count * Costs.VALUE;
         }

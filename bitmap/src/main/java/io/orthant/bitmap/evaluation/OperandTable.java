@@ -109,26 +109,31 @@ final class OperandTable {
 
     void requestTiles(Prefetcher prefetcher, int fromTile, int toTile) {
         for (int list = 0; list < listCount; list++) {
-            for (int tile = fromTile; tile < toTile; ) {
-                int start = getStart(list, tile);
-                int end = getEnd(list, tile++);
-                while (tile < toTile && Operand.isAdjacent(end, getStart(list, tile))) {
-                    end = getEnd(list, tile++);
-                }
-                prefetcher.addExtent(
-                        entries[bitsetCount + list] + (long) start * Character.BYTES,
-                        (long) (end - start) * Character.BYTES);
-            }
+            requestList(prefetcher, list, fromTile, toTile);
         }
-        for (int index = 0; index < runsCount; index++) {
-            prefetcher.addExtent(getRuns(index, fromTile), (long) countRuns(index, fromTile, toTile) * Long.BYTES);
-        }
+        requestRuns(prefetcher, fromTile, toTile);
     }
 
-    /** Sets the bits of all values in {@code tile}. */
-    void scatterTile(long bitset, int tile) {
-        for (int list = 0; list < listCount; list++) {
-            ValueLists.scatter(bitset, getValues(list, tile), getLength(list, tile));
+    /** Returns about the number of requested values. */
+    int requestList(Prefetcher prefetcher, int list, int fromTile, int toTile) {
+        int count = 0;
+        for (int tile = fromTile; tile < toTile; ) {
+            int start = getStart(list, tile);
+            int end = getEnd(list, tile++);
+            while (tile < toTile && Operand.isAdjacent(end, getStart(list, tile))) {
+                end = getEnd(list, tile++);
+            }
+            count += end - start;
+            prefetcher.addExtent(
+                    entries[bitsetCount + list] + (long) start * Character.BYTES,
+                    (long) (end - start) * Character.BYTES);
+        }
+        return count;
+    }
+
+    void requestRuns(Prefetcher prefetcher, int fromTile, int toTile) {
+        for (int index = 0; index < runsCount; index++) {
+            prefetcher.addExtent(getRuns(index, fromTile), (long) countRuns(index, fromTile, toTile) * Long.BYTES);
         }
     }
 

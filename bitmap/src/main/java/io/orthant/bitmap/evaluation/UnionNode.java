@@ -1,5 +1,6 @@
 package io.orthant.bitmap.evaluation;
 
+import io.orthant.bitmap.kernel.BitsetUnion;
 import io.orthant.bitmap.kernel.Bitsets;
 import io.orthant.bitmap.kernel.FusedPass;
 import io.orthant.bitmap.kernel.RowLists;
@@ -23,6 +24,20 @@ final class UnionNode extends GroupNode {
 
     /** Per tile. Filtering this many values instead of scattering them repays a stage of its own. */
     private static final int MIN_STAGE_VALUES = 512;
+
+    /** With more candidates, nearly every vector keeps one that no bitset has. */
+    private static final double MAX_SKIPPING_SELECTIVITY = 0.125;
+
+    /** In a larger pass, other plans have usually loaded the bitsets. */
+    private static final int MAX_SKIPPING_PLANS = 16;
+
+    /** Of a span. More values are loaded and scattered in batches, each of which stays in the L1 cache. */
+    private static final int MAX_UNBATCHED_VALUES = 16_384;
+
+    private static final int BATCH_VALUES = 8_192;
+
+    /** A probe drops the rows that it has found after this many bitsets. With fewer, too few cache misses would overlap. */
+    private static final int PROBED_BITSETS_PER_STEP = 4;
 
     /** The operands that this union adds to a fused pass, unless it is first united in one block. */
     private final int streamedWidth;
@@ -83,6 +98,7 @@ final class UnionNode extends GroupNode {
     @Override
     boolean gainsFromCandidates(double selectivity) {
         return usesCandidates
+                || skipsVectors(selectivity)
                 || (selectivity <= CandidateFilter.MAX_SELECTIVITY
                         && valueCount >= (long) MIN_STAGE_VALUES * pass.getTileCount());
     }
@@ -95,6 +111,15 @@ final class UnionNode extends GroupNode {
     @Override
     int getOwnWidth() {
         return streamedWidth == Integer.MAX_VALUE ? 1 : streamedWidth;
+    }
+
+    @Override
+    void requestOwnSpan(int fromTile, int toTile) {
+        if (hasBatches()) {
+            table.requestRuns(workspace.prefetcher, fromTile, toTile);
+        } else {
+            super.requestOwnSpan(fromTile, toTile);
+        }
     }
 
     @Override
@@ -119,6 +144,7 @@ final class UnionNode extends GroupNode {
     @Override
     void writeSpan(long target, int fromTile, int toTile, Candidates candidates) {
         boolean isWritten = uniteSubterms(target, fromTile, toTile, candidates);
+        boolean skipsVectors = skipsVectors(CandidateFilter.computeSelectivity(candidates, toTile - fromTile));
         // Each bitset that ends inside the span starts another group of tiles.
         for (int tile = fromTile; tile < toTile && table.bitsetCount > 0; ) {
             long block = target + (long) (tile - fromTile) * Bitsets.BYTES;
@@ -135,6 +161,8 @@ final class UnionNode extends GroupNode {
             }
             if (sourceCount == 0) {
                 Bitsets.clear(block, endTile - tile);
+            } else if (skipsVectors) {
+                workspace.bitsetUnion.writeCandidates(block, endTile - tile, candidates.bitsets() + (block - target));
             } else {
                 workspace.bitsetUnion.writeTo(block, endTile - tile);
             }
@@ -146,19 +174,54 @@ final class UnionNode extends GroupNode {
 
     @Override
     void markRows(long rows, long marks, int rowCount, int fromTile, int toTile) {
-        for (Operand bitset : bitsets) {
-            bitset.markMembers(rows, marks, rowCount);
+        if (bitsets.length <= PROBED_BITSETS_PER_STEP) {
+            markMembers(rows, marks, rowCount, 0, fromTile, toTile);
+            return;
+        }
+        long position = workspace.scratch.getPosition();
+        long pending = workspace.allocateRows(rowCount);
+        long pendingMarks = workspace.allocateMarks(rowCount);
+        RowLists.copyRows(pending, rows, rowCount);
+        int pendingCount = rowCount;
+        for (int from = 0; from < bitsets.length && pendingCount > 0; from += PROBED_BITSETS_PER_STEP) {
+            int to = Math.min(bitsets.length, from + PROBED_BITSETS_PER_STEP);
+            for (int index = from; index < to; index++) {
+                bitsets[index].markMembers(pending, pendingMarks, pendingCount);
+            }
+            workspace.cost += (long) pendingCount * (to - from) * Costs.BITSET_PROBE;
+            pendingCount = RowLists.retainRows(pending, pendingMarks, pendingCount, false);
+        }
+        if (pendingCount > 0) {
+            markMembers(pending, pendingMarks, pendingCount, bitsets.length, fromTile, toTile);
+            pendingCount = RowLists.retainRows(pending, pendingMarks, pendingCount, false);
+        }
+        RowLists.markComplement(rows, marks, rowCount, pending, pendingCount);
+        workspace.scratch.releaseTo(position);
+    }
+
+    /** Like {@link #markRows}, without the bitsets before {@code firstBitset}. */
+    private void markMembers(long rows, long marks, int rowCount, int firstBitset, int fromTile, int toTile) {
+        for (int index = firstBitset; index < bitsets.length; index++) {
+            bitsets[index].markMembers(rows, marks, rowCount);
         }
         for (Operand operand : runs) {
             operand.markMembers(rows, marks, rowCount);
         }
-        workspace.cost += rowCount * (bitsets.length * Costs.BITSET_PROBE + runs.length * Costs.LIST_PROBE);
+        workspace.cost +=
+                rowCount * ((bitsets.length - firstBitset) * Costs.BITSET_PROBE + runs.length * Costs.LIST_PROBE);
         if (enumerated.length > 0) {
             markInLists(rows, marks, rowCount, fromTile, toTile);
         }
         for (Node subterm : subterms) {
             subterm.markRows(rows, marks, rowCount, fromTile, toTile);
         }
+    }
+
+    /** Returns whether {@link BitsetUnion#writeCandidates} pays, if the candidates are the share {@code selectivity} of the rows. */
+    private boolean skipsVectors(double selectivity) {
+        return bitsets.length > BitsetUnion.WIDE_STREAMS
+                && pass.planCount <= MAX_SKIPPING_PLANS
+                && selectivity <= MAX_SKIPPING_SELECTIVITY;
     }
 
     /** Returns the first tile after {@code fromTile} at which a bitset ends, or at most {@code toTile}. */
@@ -204,38 +267,60 @@ final class UnionNode extends GroupNode {
 
     /** Adds the lists and runs to {@code block}, or overwrites it with them unless it {@code isWritten}. */
     private void scatterSpan(long block, boolean isWritten, int fromTile, int toTile, Candidates candidates) {
-        double selectivity = CandidateFilter.computeSelectivity(candidates, toTile - fromTile);
-        // Backwards, since the end of the block was written last and is still in the L1 cache.
-        for (int tile = toTile - 1; tile >= fromTile; tile--) {
-            long bitset = block + (long) (tile - fromTile) * Bitsets.BYTES;
-            if (!isWritten) {
-                Bitsets.fill(bitset, 0);
+        long position = workspace.scratch.getPosition();
+        int tileCount = toTile - fromTile;
+        long spanValueCount = table.countValues(fromTile, toTile);
+        double selectivity = CandidateFilter.computeSelectivity(candidates, tileCount);
+        CandidateFilter filter = CandidateFilter.isFasterThanScattering(selectivity, spanValueCount / tileCount)
+                ? new CandidateFilter(workspace, table, fromTile, toTile, candidates.bitsets(), selectivity)
+                : null;
+        int fromList = 0;
+        do {
+            int toList = hasBatches() ? loadBatch(fromList, fromTile, toTile) : table.listCount;
+            // Backwards, since the end of the block was written last and is still in the L1 cache.
+            for (int tile = toTile - 1; tile >= fromTile; tile--) {
+                long bitset = block + (long) (tile - fromTile) * Bitsets.BYTES;
+                if (!isWritten && fromList == 0) {
+                    Bitsets.fill(bitset, 0);
+                }
+                scatterLists(bitset, tile, fromList, toList, filter);
             }
-            if (selectivity <= CandidateFilter.MAX_SELECTIVITY
-                    && table.countValues(tile, tile + 1) >= CandidateFilter.MIN_VALUES) {
-                scatterCandidates(bitset, tile, candidates.bitsets() + (bitset - block), selectivity);
-            } else {
-                table.scatterTile(bitset, tile);
-            }
-        }
+            fromList = toList;
+        } while (fromList < table.listCount);
         for (int index = 0; index < table.runsCount; index++) {
             workspace.cost += table.setRuns(index, block, fromTile, toTile);
         }
-        workspace.cost += table.countValues(fromTile, toTile) * Costs.VALUE + (toTile - fromTile) * Costs.SCRATCH_TILE;
+        workspace.cost += spanValueCount * Costs.VALUE + tileCount * Costs.SCRATCH_TILE;
+        workspace.scratch.releaseTo(position);
     }
 
-    private void scatterCandidates(long bitset, int tile, long candidates, double selectivity) {
-        long position = workspace.scratch.getPosition();
-        CandidateFilter filter = new CandidateFilter(workspace, table, tile, candidates, selectivity);
-        for (int list = 0; list < table.listCount; list++) {
-            if (filter.isFasterThanScattering(list)) {
-                filter.addList(list);
+    /** Returns whether the lists of a span are too long to be loaded at once. */
+    private boolean hasBatches() {
+        return valueCount * pass.spanTiles > (long) MAX_UNBATCHED_VALUES * pass.getTileCount();
+    }
+
+    /** Loads the span of the lists from {@code fromList} on until they have {@link #BATCH_VALUES}, and returns the next list. */
+    private int loadBatch(int fromList, int fromTile, int toTile) {
+        int list = fromList;
+        for (long count = 0; list < table.listCount && count < BATCH_VALUES; list++) {
+            count += table.requestList(workspace.prefetcher, list, fromTile, toTile);
+        }
+        workspace.prefetcher.loadExtents();
+        return list;
+    }
+
+    private void scatterLists(long bitset, int tile, int fromList, int toList, @Nullable CandidateFilter filter) {
+        for (int list = fromList; list < toList; list++) {
+            if (filter != null && filter.acceptsList(list, tile)) {
+                filter.addList(list, tile);
             } else {
                 ValueLists.scatter(bitset, table.getValues(list, tile), table.getLength(list, tile));
             }
         }
-        ValueLists.scatter(bitset, filter.values, filter.count);
-        workspace.scratch.releaseTo(position);
+        if (filter != null) {
+            ValueLists.scatter(bitset, filter.values, filter.count);
+            filter.count = 0;
+        }
     }
 
     /** Searches each row in each list, unless it is cheaper to set the bits of the lists in a filter. */

@@ -60,6 +60,9 @@ final class WarmUp {
             "(! OR ?) AND AT_LEAST(3, #)",
             "! AND ! AND AT_LEAST(6, #, !, t:1*)",
             "AT_LEAST(2, #)",
+            "! AND AT_LEAST(10, t:4 TO t:23)",
+            "! AND t:22 AND ANY(t:4 TO t:21)",
+            "! AND ANY(t:25 TO t:60)",
             "ANY(%) AND ? AND NOT ?",
             "ANY(%) AND ANY(#) AND NOT ANY(%)",
             "ANY(%) AND AT_LEAST(2, #)",
@@ -97,7 +100,8 @@ final class WarmUp {
                         "t:2 AND ANY(s*)",
                         "v0 > 50 OR v1 > 50 OR v2 > 50 OR v3 > 50 OR (t:40 AND v0 < 50)",
                         "SUM(v0, v1, v3, t:30) > 500",
-                        "AT_LEAST(5, s*, t:4*)")
+                        "AT_LEAST(5, s*, t:4*)",
+                        "AT_LEAST(20, s*, t:1*)")
                 .map(this::compileTemplate)
                 .toList();
         List<Plan> plans = List.of();

@@ -18,6 +18,8 @@ import jdk.incubator.vector.LongVector;
 public record BitCounters(long digits, long digitStride, int digitCount, long overflow) {
     public static final int ADDEND_COUNT = 4;
 
+    private static final int MAX_SHORT_DIGITS = 4;
+
     /**
      * Adds {@link #ADDEND_COUNT} addends, each {@code tileCount} contiguous bitsets. Carry-save adders leave one carry for the
      * higher digits.
@@ -61,6 +63,62 @@ public record BitCounters(long digits, long digitStride, int digitCount, long ov
 
     /** Adds a number to each counter of {@code tileCount} tiles. The numbers are stored like the counters, with their own stride. */
     public void addNumbers(long addend, long addendStride, int addendDigitCount, int tileCount) {
+        if (Math.max(digitCount, addendDigitCount) <= MAX_SHORT_DIGITS) {
+            addShortNumbers(addend, addendStride, addendDigitCount, tileCount);
+        } else {
+            addLongNumbers(addend, addendStride, addendDigitCount, tileCount);
+        }
+    }
+
+    /** Each digit has a load instruction of its own, since inner loops over the digits keep few cache lines in flight. */
+    private void addShortNumbers(long addend, long addendStride, int addendDigitCount, int tileCount) {
+        long addend0 = addend & ADDRESS_MASK;
+        long addend1 = (addendDigitCount > 1 ? addend + addendStride : Bitsets.EMPTY) & ADDRESS_MASK;
+        long addend2 = (addendDigitCount > 2 ? addend + 2 * addendStride : Bitsets.EMPTY) & ADDRESS_MASK;
+        long addend3 = (addendDigitCount > 3 ? addend + 3 * addendStride : Bitsets.EMPTY) & ADDRESS_MASK;
+        long digit0 = digits & ADDRESS_MASK;
+        long digit1 = (digits + digitStride) & ADDRESS_MASK;
+        long digit2 = (digits + 2 * digitStride) & ADDRESS_MASK;
+        long digit3 = (digits + 3 * digitStride) & ADDRESS_MASK;
+        long overflowAddress = overflow & ADDRESS_MASK;
+        int counterDigitCount = digitCount;
+        for (int offset = 0;
+                offset < (tileCount & Bitsets.SPAN_MASK) * Bitsets.BYTES;
+                offset = (offset + VECTOR_BYTES) & Bitsets.OFFSET_MASK) {
+            LongVector bits = LongVector.fromMemorySegment(SPECIES, ADDRESS_SPACE, addend0 + offset, ORDER);
+            LongVector digit = LongVector.fromMemorySegment(SPECIES, ADDRESS_SPACE, digit0 + offset, ORDER);
+            digit.lanewise(XOR, bits).intoMemorySegment(ADDRESS_SPACE, digit0 + offset, ORDER);
+            LongVector carry = digit.and(bits);
+            bits = LongVector.fromMemorySegment(SPECIES, ADDRESS_SPACE, addend1 + offset, ORDER);
+            digit = LongVector.fromMemorySegment(SPECIES, ADDRESS_SPACE, digit1 + offset, ORDER);
+            LongVector sum = digit.lanewise(XOR, bits);
+            sum.lanewise(XOR, carry).intoMemorySegment(ADDRESS_SPACE, digit1 + offset, ORDER);
+            carry = digit.and(bits).or(sum.and(carry));
+            bits = LongVector.fromMemorySegment(SPECIES, ADDRESS_SPACE, addend2 + offset, ORDER);
+            if (counterDigitCount > 2) {
+                digit = LongVector.fromMemorySegment(SPECIES, ADDRESS_SPACE, digit2 + offset, ORDER);
+                sum = digit.lanewise(XOR, bits);
+                sum.lanewise(XOR, carry).intoMemorySegment(ADDRESS_SPACE, digit2 + offset, ORDER);
+                carry = digit.and(bits).or(sum.and(carry));
+            } else {
+                carry = carry.or(bits);
+            }
+            bits = LongVector.fromMemorySegment(SPECIES, ADDRESS_SPACE, addend3 + offset, ORDER);
+            if (counterDigitCount > 3) {
+                digit = LongVector.fromMemorySegment(SPECIES, ADDRESS_SPACE, digit3 + offset, ORDER);
+                sum = digit.lanewise(XOR, bits);
+                sum.lanewise(XOR, carry).intoMemorySegment(ADDRESS_SPACE, digit3 + offset, ORDER);
+                carry = digit.and(bits).or(sum.and(carry));
+            } else {
+                carry = carry.or(bits);
+            }
+            LongVector.fromMemorySegment(SPECIES, ADDRESS_SPACE, overflowAddress + offset, ORDER)
+                    .or(carry)
+                    .intoMemorySegment(ADDRESS_SPACE, overflowAddress + offset, ORDER);
+        }
+    }
+
+    private void addLongNumbers(long addend, long addendStride, int addendDigitCount, int tileCount) {
         int commonCount = Math.min(digitCount, addendDigitCount);
         for (int offset = 0; offset < (tileCount & Bitsets.SPAN_MASK) * Bitsets.BYTES; offset += VECTOR_BYTES) {
             long address = (digits + offset) & ADDRESS_MASK;

@@ -9,6 +9,7 @@ import static io.orthant.bitmap.kernel.Memory.ORDER;
 
 import java.util.Arrays;
 import jdk.incubator.vector.LongVector;
+import jdk.incubator.vector.VectorOperators;
 
 /**
  * Unites bitsets straight from memory. For one thread.
@@ -17,9 +18,19 @@ import jdk.incubator.vector.LongVector;
  * from the L2 cache (journal/evaluator.md).
  */
 public final class BitsetUnion {
-    private static final int NARROW_STREAMS = 4;
     /** More addresses would not fit the registers. */
-    private static final int WIDE_STREAMS = 8;
+    public static final int WIDE_STREAMS = 8;
+
+    private static final int NARROW_STREAMS = 4;
+
+    /** With a larger share of the vectors pending, reading all is as fast. */
+    private static final double MAX_PENDING_SHARE = 0.7;
+
+    /** The bytes of a bitset that one word of {@link #pendingMasks} covers. */
+    private static final int MASKED_BYTES = Long.SIZE * VECTOR_BYTES;
+
+    /** One bit for each vector of a span that has a candidate which no source has had so far. */
+    private final long[] pendingMasks = new long[Bitsets.MAX_SPAN_TILES * Bitsets.BYTES / MASKED_BYTES];
 
     private long[] sources = new long[4 * WIDE_STREAMS];
     private int count;
@@ -58,6 +69,80 @@ public final class BitsetUnion {
                 return;
             }
             sources[from] = target;
+        }
+    }
+
+    /**
+     * Like {@link #writeTo}, but the result is defined only for the rows of {@code candidates}. It reads no further source at a vector whose
+     * candidates the earlier ones have all had.
+     */
+    public void writeCandidates(long target, int tileCount, long candidates) {
+        Arrays.fill(sources, count, count + WIDE_STREAMS, sources[count - 1]);
+        int maskCount = tileCount * Bitsets.BYTES / MASKED_BYTES;
+        Arrays.fill(pendingMasks, -1L);
+        for (int from = 0; from < Math.max(1, count - 1); from += WIDE_STREAMS - 1) {
+            int pendingCount = markPending(candidates, from == 0 ? Bitsets.EMPTY : target, maskCount);
+            if (pendingCount > MAX_PENDING_SHARE * maskCount * Long.SIZE) {
+                uniteWide(target, sources, from, tileCount);
+            } else {
+                for (int word = 0; word < maskCount; word++) {
+                    uniteVectors(target, sources, from, (long) word * MASKED_BYTES, pendingMasks[word]);
+                }
+            }
+            sources[from + WIDE_STREAMS - 1] = target;
+        }
+        reset();
+    }
+
+    /** Updates the first {@code maskCount} of {@link #pendingMasks}, and returns the number of their bits. */
+    private int markPending(long candidates, long union, int maskCount) {
+        int pendingCount = 0;
+        for (int word = 0; word < maskCount; word++) {
+            pendingMasks[word] = findPending(
+                    candidates + (long) word * MASKED_BYTES, union + (long) word * MASKED_BYTES, pendingMasks[word]);
+            pendingCount += Long.bitCount(pendingMasks[word]);
+        }
+        return pendingCount;
+    }
+
+    /** Returns those vectors of {@code vectorMask} in which {@code candidates} has a row that {@code union} lacks. */
+    private static long findPending(long candidates, long union, long vectorMask) {
+        long newMask = 0;
+        for (long rest = vectorMask; rest != 0; rest &= rest - 1) {
+            long offset = (Long.numberOfTrailingZeros(rest) & (Long.SIZE - 1L)) * VECTOR_BYTES;
+            long lanes = LongVector.fromMemorySegment(SPECIES, ADDRESS_SPACE, (union & ADDRESS_MASK) + offset, ORDER)
+                    .not()
+                    .and(LongVector.fromMemorySegment(
+                            SPECIES, ADDRESS_SPACE, (candidates & ADDRESS_MASK) + offset, ORDER))
+                    .compare(VectorOperators.NE, 0L)
+                    .toLong();
+            newMask |= -lanes >> (Long.SIZE - 1) & rest & -rest;
+        }
+        return newMask;
+    }
+
+    /** Like {@link #uniteWide}, for the vectors of {@code vectorMask} from the byte {@code start} on. */
+    private static void uniteVectors(long target, long[] sources, int from, long start, long vectorMask) {
+        long stream0 = (sources[from] + start) & ADDRESS_MASK;
+        long stream1 = (sources[from + 1] + start) & ADDRESS_MASK;
+        long stream2 = (sources[from + 2] + start) & ADDRESS_MASK;
+        long stream3 = (sources[from + 3] + start) & ADDRESS_MASK;
+        long stream4 = (sources[from + 4] + start) & ADDRESS_MASK;
+        long stream5 = (sources[from + 5] + start) & ADDRESS_MASK;
+        long stream6 = (sources[from + 6] + start) & ADDRESS_MASK;
+        long stream7 = (sources[from + 7] + start) & ADDRESS_MASK;
+        long output = (target + start) & ADDRESS_MASK;
+        for (long rest = vectorMask; rest != 0; rest &= rest - 1) {
+            long offset = (Long.numberOfTrailingZeros(rest) & (Long.SIZE - 1L)) * VECTOR_BYTES;
+            LongVector.fromMemorySegment(SPECIES, ADDRESS_SPACE, stream0 + offset, ORDER)
+                    .or(LongVector.fromMemorySegment(SPECIES, ADDRESS_SPACE, stream1 + offset, ORDER))
+                    .or(LongVector.fromMemorySegment(SPECIES, ADDRESS_SPACE, stream2 + offset, ORDER))
+                    .or(LongVector.fromMemorySegment(SPECIES, ADDRESS_SPACE, stream3 + offset, ORDER))
+                    .or(LongVector.fromMemorySegment(SPECIES, ADDRESS_SPACE, stream4 + offset, ORDER))
+                    .or(LongVector.fromMemorySegment(SPECIES, ADDRESS_SPACE, stream5 + offset, ORDER))
+                    .or(LongVector.fromMemorySegment(SPECIES, ADDRESS_SPACE, stream6 + offset, ORDER))
+                    .or(LongVector.fromMemorySegment(SPECIES, ADDRESS_SPACE, stream7 + offset, ORDER))
+                    .intoMemorySegment(ADDRESS_SPACE, output + offset, ORDER);
         }
     }
 

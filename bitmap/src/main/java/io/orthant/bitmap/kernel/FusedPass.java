@@ -19,7 +19,13 @@ public final class FusedPass {
     /** With more, the loop would exceed the JIT's limit on nodes, and allocate its vectors (journal/evaluator.md). */
     public static final int MAX_OPERANDS = 8;
 
+    // Most passes fit one of two fixed shapes, whose loops need no masks and no branches.
+    private static final int SINGLE_CLAUSES = 4;
+    private static final int TRIPLE_CLAUSES = 3;
+    private static final int TRIPLE_WIDTH = 3;
+
     private final long[] operands = new long[MAX_OPERANDS];
+    private final long[] paddedOperands = new long[TRIPLE_CLAUSES * TRIPLE_WIDTH];
     private int count;
     /** Has a bit at the index after each clause's last operand. */
     private int clauseEnds;
@@ -44,12 +50,17 @@ public final class FusedPass {
      */
     public int execute(long target, int tileCount) {
         int cardinality = 0;
+        long negationBits = isLastNegated ? -1 : 0;
         if (count == 1 && !isLastNegated && target == 0) {
             for (int index = 0; index < tileCount; index++) {
                 cardinality += Bitsets.count(operands[0] + (long) index * Bitsets.BYTES);
             }
+        } else if (padClauses(SINGLE_CLAUSES, 1)) {
+            cardinality = combineSingles(paddedOperands, negationBits, target, tileCount);
+        } else if (padClauses(TRIPLE_CLAUSES, TRIPLE_WIDTH)) {
+            cardinality = combineTriples(paddedOperands, negationBits, target, tileCount);
         } else {
-            cardinality = combineOperands(operands, count, clauseEnds, isLastNegated ? -1 : 0, target, tileCount);
+            cardinality = combineOperands(operands, count, clauseEnds, negationBits, target, tileCount);
         }
         reset();
         return cardinality;
@@ -62,6 +73,87 @@ public final class FusedPass {
     public void reset() {
         count = 0;
         clauseEnds = 0;
+    }
+
+    /**
+     * Returns whether the clauses fit {@code clauseCount} clauses of {@code width} operands, and then writes those to {@link #paddedOperands}.
+     * The first clause and the last operand of each clause repeat as needed.
+     */
+    private boolean padClauses(int clauseCount, int width) {
+        int missingCount = clauseCount - Integer.bitCount(clauseEnds);
+        if (missingCount < 0 || (isLastNegated && missingCount == clauseCount - 1)) {
+            return false;
+        }
+        for (int clause = 0, start = 0, laterEnds = clauseEnds; clause < clauseCount; clause++) {
+            int end = Integer.numberOfTrailingZeros(laterEnds);
+            if (end - start > width) {
+                return false;
+            }
+            for (int index = 0; index < width; index++) {
+                paddedOperands[clause * width + index] = operands[Math.min(start + index, end - 1)];
+            }
+            if (clause >= missingCount) {
+                start = end;
+                laterEnds &= laterEnds - 1;
+            }
+        }
+        return true;
+    }
+
+    /** Intersects four operands. */
+    private static int combineSingles(long[] operands, long negationBits, long target, int tileCount) {
+        long stream0 = operands[0] & ADDRESS_MASK;
+        long stream1 = operands[1] & ADDRESS_MASK;
+        long stream2 = operands[2] & ADDRESS_MASK;
+        long stream3 = operands[3] & ADDRESS_MASK;
+        long output = target & ADDRESS_MASK;
+        LongVector negation = LongVector.broadcast(SPECIES, negationBits);
+        LongVector counts = LongVector.zero(SPECIES);
+        for (int offset = 0; offset < (tileCount & SPAN_MASK) * Bitsets.BYTES; offset += VECTOR_BYTES) {
+            LongVector result = LongVector.fromMemorySegment(SPECIES, ADDRESS_SPACE, stream3 + offset, ORDER)
+                    .lanewise(VectorOperators.XOR, negation)
+                    .and(LongVector.fromMemorySegment(SPECIES, ADDRESS_SPACE, stream0 + offset, ORDER))
+                    .and(LongVector.fromMemorySegment(SPECIES, ADDRESS_SPACE, stream1 + offset, ORDER))
+                    .and(LongVector.fromMemorySegment(SPECIES, ADDRESS_SPACE, stream2 + offset, ORDER));
+            if (output != 0) {
+                result.intoMemorySegment(ADDRESS_SPACE, output + offset, ORDER);
+            }
+            counts = result.lanewise(VectorOperators.BIT_COUNT).add(counts);
+        }
+        return (int) counts.reduceLanes(VectorOperators.ADD);
+    }
+
+    /** Intersects three unions of three operands. */
+    private static int combineTriples(long[] operands, long negationBits, long target, int tileCount) {
+        long stream0 = operands[0] & ADDRESS_MASK;
+        long stream1 = operands[1] & ADDRESS_MASK;
+        long stream2 = operands[2] & ADDRESS_MASK;
+        long stream3 = operands[3] & ADDRESS_MASK;
+        long stream4 = operands[4] & ADDRESS_MASK;
+        long stream5 = operands[5] & ADDRESS_MASK;
+        long stream6 = operands[6] & ADDRESS_MASK;
+        long stream7 = operands[7] & ADDRESS_MASK;
+        long stream8 = operands[8] & ADDRESS_MASK;
+        long output = target & ADDRESS_MASK;
+        LongVector negation = LongVector.broadcast(SPECIES, negationBits);
+        LongVector counts = LongVector.zero(SPECIES);
+        for (int offset = 0; offset < (tileCount & SPAN_MASK) * Bitsets.BYTES; offset += VECTOR_BYTES) {
+            LongVector result = LongVector.fromMemorySegment(SPECIES, ADDRESS_SPACE, stream6 + offset, ORDER)
+                    .or(LongVector.fromMemorySegment(SPECIES, ADDRESS_SPACE, stream7 + offset, ORDER))
+                    .or(LongVector.fromMemorySegment(SPECIES, ADDRESS_SPACE, stream8 + offset, ORDER))
+                    .lanewise(VectorOperators.XOR, negation)
+                    .and(LongVector.fromMemorySegment(SPECIES, ADDRESS_SPACE, stream0 + offset, ORDER)
+                            .or(LongVector.fromMemorySegment(SPECIES, ADDRESS_SPACE, stream1 + offset, ORDER))
+                            .or(LongVector.fromMemorySegment(SPECIES, ADDRESS_SPACE, stream2 + offset, ORDER)))
+                    .and(LongVector.fromMemorySegment(SPECIES, ADDRESS_SPACE, stream3 + offset, ORDER)
+                            .or(LongVector.fromMemorySegment(SPECIES, ADDRESS_SPACE, stream4 + offset, ORDER))
+                            .or(LongVector.fromMemorySegment(SPECIES, ADDRESS_SPACE, stream5 + offset, ORDER)));
+            if (output != 0) {
+                result.intoMemorySegment(ADDRESS_SPACE, output + offset, ORDER);
+            }
+            counts = result.lanewise(VectorOperators.BIT_COUNT).add(counts);
+        }
+        return (int) counts.reduceLanes(VectorOperators.ADD);
     }
 
     /**

@@ -140,6 +140,16 @@ public final class RowLists {
         }
     }
 
+    /** Marks the rows that {@link #markSubset} would not. It reads the element after {@code subset}. */
+    public static void markComplement(long rows, long marks, int count, long subset, int subsetCount) {
+        for (int index = 0, subsetIndex = 0; index < count; index++) {
+            int isEqual = ((Memory.getInt(rows, index) ^ Memory.getInt(subset, subsetIndex)) - 1) >>> 31;
+            isEqual &= (subsetIndex - subsetCount) >>> 31;
+            Memory.putInt(marks, index, Memory.getInt(marks, index) | (isEqual ^ 1));
+            subsetIndex += isEqual;
+        }
+    }
+
     /** Adds {@code weight} to the sum of each marked row, and clears the marks. */
     public static void addMarks(long[] sums, long marks, long weight) {
         for (int index = 0; index < sums.length; index++) {

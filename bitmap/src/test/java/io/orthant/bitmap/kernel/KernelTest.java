@@ -32,6 +32,60 @@ class KernelTest {
         }
     }
 
+    /** The sources soon cover all but a few candidates, and the target starts with other rows. */
+    @Test
+    void unitesAnyNumberOfBitsetsAtTheCandidates() {
+        BitsetUnion union = new BitsetUnion();
+        for (int sourceCount = 1; sourceCount <= 40; sourceCount++) {
+            long candidates = allocateRandomBitset(1 << random.nextInt(14));
+            long target = allocateRandomBitset(Bitsets.BITS);
+            BitSet expected = new BitSet();
+            for (int index = 0; index < sourceCount; index++) {
+                long source = index == 0 && sourceCount % 2 == 0 ? target : allocateRandomBitset(Bitsets.BITS / 10);
+                expected.or(readBitset(source));
+                union.add(source);
+            }
+
+            union.writeCandidates(target, 1, candidates);
+
+            expected.xor(readBitset(target));
+            assertThat(expected.intersects(readBitset(candidates)))
+                    .as("%d sources differ", sourceCount)
+                    .isFalse();
+            scratch.releaseTo(0);
+        }
+    }
+
+    @Test
+    void addsNumbersOfAnyWidthToCountersOfAnyWidth() {
+        for (int digitCount = 2; digitCount <= 6; digitCount++) {
+            for (int addendDigitCount = 1; addendDigitCount <= 6; addendDigitCount++) {
+                long digits = allocateRandomDigits(digitCount);
+                long addend = allocateRandomDigits(addendDigitCount);
+                long overflow = allocateRandomBitset(1_000);
+                BitSet expectedOverflow = readBitset(overflow);
+                int[] expected = readNumbers(digits, digitCount);
+                int[] addends = readNumbers(addend, addendDigitCount);
+                for (int row = 0; row < Bitsets.BITS; row++) {
+                    int sum = expected[row] + addends[row];
+                    expected[row] = sum % (1 << digitCount);
+                    expectedOverflow.set(row, expectedOverflow.get(row) || sum != expected[row]);
+                }
+
+                new BitCounters(digits, Bitsets.BYTES, digitCount, overflow)
+                        .addNumbers(addend, Bitsets.BYTES, addendDigitCount, 1);
+
+                assertThat(readNumbers(digits, digitCount))
+                        .as("%d digits plus %d", digitCount, addendDigitCount)
+                        .isEqualTo(expected);
+                assertThat(readBitset(overflow))
+                        .as("%d digits plus %d", digitCount, addendDigitCount)
+                        .isEqualTo(expectedOverflow);
+                scratch.releaseTo(0);
+            }
+        }
+    }
+
     @Test
     void scattersExactlyTheGivenValues() {
         long values = allocateBitset();
@@ -221,6 +275,24 @@ class KernelTest {
         long bitset = scratch.allocate(Bitsets.BYTES);
         Bitsets.clear(bitset, 1);
         return bitset;
+    }
+
+    private long allocateRandomBitset(int maxCardinality) {
+        long bitset = allocateBitset();
+        random.ints(maxCardinality, 0, Bitsets.BITS).forEach(value -> Bitsets.setBit(bitset, value));
+        return bitset;
+    }
+
+    private long allocateRandomDigits(int digitCount) {
+        long digits = scratch.allocate((long) digitCount * Bitsets.BYTES);
+        Memory.write(digits, random.longs((long) digitCount * Bitsets.WORDS).toArray());
+        return digits;
+    }
+
+    private static int[] readNumbers(long digits, int digitCount) {
+        return IntStream.range(0, Bitsets.BITS)
+                .map(new BitCodes(digits, Bitsets.BYTES, digitCount)::getCode)
+                .toArray();
     }
 
     private static BitSet readBitset(long bitset) {
