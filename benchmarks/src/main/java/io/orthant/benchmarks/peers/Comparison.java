@@ -14,6 +14,7 @@ import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.function.IntToDoubleFunction;
 import java.util.function.ToDoubleFunction;
+import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 
 /** Times the strategies of every engine on the same queries, round by round, and checks that all counts are equal. */
@@ -23,6 +24,11 @@ final class Comparison {
      * next round on. The first round also compiles the code, so the margin is wide.
      */
     private static final double MAX_SLOWDOWN = 2;
+
+    /** The optimizing compiler starts on a method without a loop at 15,000 calls. */
+    private static final int WARM_UP_CALLS = 30_000;
+
+    private static final long MAX_WARM_UP_NANOS = 5_000_000_000L;
 
     private record Case(int kindIndex, PeerQuery query) {}
 
@@ -68,6 +74,28 @@ final class Comparison {
             round.put(name, millis);
         });
         rounds.add(round);
+    }
+
+    /**
+     * Repeats the kind of query that {@code engine} has answered fastest in its last round. The rounds call the code around its loops too seldom
+     * for the JIT, whose interpreter would then decide the time of a short query.
+     */
+    void warmUpCallers(Engine engine) {
+        Map<String, double[]> round = getRound(engine.getName(), 0);
+        int kind = Collections.min(
+                IntStream.range(0, kinds.size()).boxed().toList(),
+                Comparator.comparingDouble(index -> findBestMillis(round, index)));
+        List<PeerQuery> queries = kinds.get(kind).queries();
+        List<ToLongFunction<PeerQuery>> strategies =
+                List.copyOf(engine.getStrategies().values());
+        long endNanos = System.nanoTime() + MAX_WARM_UP_NANOS;
+        for (int call = 0; call < WARM_UP_CALLS && System.nanoTime() - endNanos < 0; call++) {
+            PeerQuery query = queries.get(call / strategies.size() % queries.size());
+            long count = strategies.get(call % strategies.size()).applyAsLong(query);
+            if (engine.returnsCounts()) {
+                checkCount(engine.getName(), query, count);
+            }
+        }
     }
 
     /** Compares {@code count} with the first result of that query. */

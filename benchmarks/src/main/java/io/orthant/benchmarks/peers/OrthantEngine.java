@@ -12,7 +12,9 @@ import io.orthant.bitmap.ids.UpdateBatch;
 import io.orthant.bitmap.memory.NativeHeap;
 import io.orthant.bitmap.storage.RangeStore;
 import io.orthant.bitmap.storage.RangeVersion;
+import io.orthant.bitmap.storage.TagKey;
 import java.io.PrintWriter;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.LongAdder;
@@ -109,7 +111,13 @@ final class OrthantEngine implements Engine {
     }
 
     private long countUsers(PeerQuery query) {
-        List<Plan> plans = List.of(Plan.compile(ExpressionParser.parse(query.expression())));
+        List<TagKey> keys = new ArrayList<>();
+        List<Plan> plans = List.of(Plan.compile(ExpressionParser.parse(query.expression()), name -> {
+            keys.add(TagKey.of(name));
+            return keys.getLast();
+        }));
+        // A node looks the names up together, too.
+        TagKey.findIds(versions.getFirst().getTagDictionary(), keys);
         long count = 0;
         for (RangeVersion version : versions) {
             count += Evaluator.startCounts(plans, version, IdInterval.ALL).finish()[0];

@@ -98,7 +98,10 @@ public final class PeerBenchmark implements Callable<Integer> {
     @Option(names = "--rounds", description = "Timed rounds.")
     int roundCount = 5;
 
-    @Option(names = "--warm-up-rounds", description = "Small data sets need hundreds.")
+    @Option(
+            names = "--warm-up-rounds",
+            description =
+                    "From 2 on, each engine also repeats its fastest queries until the JIT has compiled its code.")
     int warmUpRoundCount = 1;
 
     @Option(
@@ -153,6 +156,10 @@ public final class PeerBenchmark implements Callable<Integer> {
                 }
                 for (Engine engine : engines) {
                     comparison.runRound(engine);
+                    // A further round then displaces the repeated queries' tags from the CPU caches.
+                    if (round == -2) {
+                        comparison.warmUpCallers(engine);
+                    }
                 }
             }
             output.println();
