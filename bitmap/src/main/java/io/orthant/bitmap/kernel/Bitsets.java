@@ -48,6 +48,9 @@ public final class Bitsets {
 
     private static final int VECTOR_BITS = VECTOR_BYTES * Byte.SIZE;
 
+    /** A loop of its own fills the inner vectors of a run with this many bits, such as one of the known users. */
+    private static final int MIN_LONG_RUN_BITS = 2_048;
+
     /** The index of each lane's first bit in a vector. */
     private static final long[] LANE_STARTS =
             LongVector.zero(SPECIES).addIndex(Long.SIZE).toArray();
@@ -142,7 +145,7 @@ public final class Bitsets {
     /**
      * Sets the bits of {@code count} runs, each a first and a last 32-bit row, in the contiguous bitsets of the rows from
      * {@code firstRow} through {@code lastRow}. Every run must overlap those. Each iteration fills one vector of one run, since
-     * the end of an inner loop per run would be mispredicted.
+     * the end of an inner loop per short run would be mispredicted.
      */
     public static void setRuns(long bitsets, int firstRow, int lastRow, long bounds, int count) {
         LongVector ones = LongVector.broadcast(SPECIES, -1L);
@@ -164,6 +167,13 @@ public final class Bitsets {
                     .blend(zero, lowZeros.or(highZeros).compare(VectorOperators.GT, Long.SIZE - 1L))
                     .or(LongVector.fromMemorySegment(SPECIES, ADDRESS_SPACE, address, ORDER))
                     .intoMemorySegment(ADDRESS_SPACE, address, ORDER);
+            if (last >= MIN_LONG_RUN_BITS) {
+                int innerCount = (int) (last / VECTOR_BITS) - 1;
+                for (int inner = 1; inner <= innerCount; inner++) {
+                    ones.intoMemorySegment(ADDRESS_SPACE, address + (long) inner * VECTOR_BYTES, ORDER);
+                }
+                filledBits += innerCount * VECTOR_BITS;
+            }
             int continuationMask = (int) (VECTOR_BITS - 1 - last) >> 31;
             filledBits = (filledBits + VECTOR_BITS) & continuationMask;
             index += 2 & ~continuationMask;

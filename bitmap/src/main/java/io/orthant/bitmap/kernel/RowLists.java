@@ -27,6 +27,9 @@ public final class RowLists {
             SHORTS.withShape(VectorShape.forBitSize(INTS.vectorBitSize() / 2));
     private static final int COMPARED_VALUES = Math.min(SHORTS.length(), Integer.SIZE);
 
+    /** The values that a search compares usually lie in two cache lines, at most this far from its first guess. */
+    private static final int PREFETCH_MARGIN = 16;
+
     /** Of 64 words. With so many that are not zero, the loop over the bits of a word is often mispredicted. */
     private static final int MIN_DENSE_WORDS = 40;
 
@@ -168,7 +171,7 @@ public final class RowLists {
     }
 
     /**
-     * Loads the value at which {@link #markInList} starts for each row. This loop is short enough for many cache misses to overlap. The
+     * Loads the values around which {@link #markInList} starts for each row. This loop is short enough for many cache misses to overlap. The
      * result only keeps the JIT from removing the loads.
      */
     public static int prefetchSearches(long rows, int count, long starts, long ends, long values, int tileCount) {
@@ -177,8 +180,13 @@ public final class RowLists {
             int row = Memory.getInt(rows, index);
             int tile = Math.min(row >>> IdInterval.CHUNK_BITS, tileCount - 1);
             int from = Memory.getInt(starts, tile);
-            sum += Memory.getChar(
-                    values, from + (((char) row * (Memory.getInt(ends, tile) - from)) >>> IdInterval.CHUNK_BITS));
+            int length = Memory.getInt(ends, tile) - from;
+            int guess = ((char) row * length) >>> IdInterval.CHUNK_BITS;
+            // The clamps have no branch.
+            int first = guess - PREFETCH_MARGIN;
+            int excess = guess + PREFETCH_MARGIN - length;
+            sum += Memory.getChar(values, from + (first & ~(first >> 31)))
+                    + Memory.getChar(values, from + length + (excess & excess >> 31));
         }
         return sum;
     }

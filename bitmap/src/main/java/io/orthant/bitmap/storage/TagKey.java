@@ -20,6 +20,9 @@ public final class TagKey implements Comparable<TagKey> {
     /** A dictionary's epoch, above the name's ID in that epoch. */
     private volatile long cachedId;
 
+    /** 0 until it is computed. Sorting the tags of a union reads it many times. Threads race on it. */
+    private int cachedHash;
+
     private TagKey(byte[] name) {
         this.name = name;
     }
@@ -109,7 +112,12 @@ public final class TagKey implements Comparable<TagKey> {
 
     @Override
     public int hashCode() {
-        return Arrays.hashCode(name);
+        int hash = cachedHash;
+        if (hash == 0) {
+            hash = Arrays.hashCode(name);
+            cachedHash = hash;
+        }
+        return hash;
     }
 
     @Override

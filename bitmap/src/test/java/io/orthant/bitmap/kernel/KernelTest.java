@@ -137,7 +137,9 @@ class KernelTest {
 
     @Test
     void fillsRunsAcrossWordAndVectorBoundaries() {
-        int[] edges = {0, 1, 62, 63, 64, 127, 128, 255, 256, 511, 512, 513, 1023, 1024, 65_023, 65_024, 65_535};
+        int[] edges = {
+            0, 1, 62, 63, 64, 127, 128, 255, 256, 511, 512, 513, 1023, 1024, 2047, 2048, 2560, 65_023, 65_024, 65_535
+        };
         long bounds = allocateBitset();
         for (int from = 0; from < edges.length; from++) {
             for (int to = from; to < edges.length; to++) {
