@@ -34,20 +34,23 @@ class CrosstabTest {
                         List.of(9, 3, 20),
                         List.of(2, 16, 30),
                         List.of(40, 4, 7))
-                .flatMap(sizes -> Stream.of(Arguments.of(sizes, false), Arguments.of(sizes, true)));
+                .flatMap(sizes -> IntStream.of(0, 1, 2, 4, 7)
+                        .filter(mask -> mask != 4 || sizes.size() > 2)
+                        .mapToObj(mask -> Arguments.of(sizes, mask)));
     }
 
     /** The labels are bitsets and lists of all lengths. An overlap in the audience makes the index of labels unusable in its span. */
     @ParameterizedTest
     @MethodSource("listCases")
-    void countsEachCombinationOfLabelsInTheAudience(List<Integer> sizes, boolean hasOverlaps) {
+    void countsEachCombinationOfLabelsInTheAudience(List<Integer> sizes, int overlappingDimensionMask) {
         BitSet audience = new BitSet();
         random.ints(USER_COUNT / 5, 0, USER_COUNT).forEach(audience::set);
         List<List<BitSet>> dimensions = sizes.stream().map(this::drawLabels).toList();
-        for (List<BitSet> labels : dimensions) {
+        for (int dimension = 0; dimension < dimensions.size(); dimension++) {
+            List<BitSet> labels = dimensions.get(dimension);
             labels.get(1).clear(IdSet.CHUNK_SIZE, USER_COUNT);
             labels.getLast().clear(IdSet.CHUNK_SIZE, USER_COUNT);
-            if (hasOverlaps) {
+            if ((overlappingDimensionMask >> dimension & 1) != 0) {
                 labels.getFirst().set(audience.nextClearBit(0));
                 labels.getLast().set(audience.nextClearBit(0));
                 labels.getFirst().set(3 * IdSet.CHUNK_SIZE, 3 * IdSet.CHUNK_SIZE + 500);
