@@ -12,6 +12,7 @@ Each entry states a problem, the options that were tried with their figures, and
 - [deferred-load](deferred-load.md): Voting before the tags are loaded
 - [replica-identity](replica-identity.md): A vote belongs to a disk, not to a node ID
 - [node-identity](node-identity.md): How a starting node learns whether its disk is current
+- [size-of-the-redesigns](size-of-the-redesigns.md): The lines of identity, recovery and Kafka offsets, and why they grew
 - [forced-recovery](forced-recovery.md): `orthant recover` founds a new cluster
 - [stopping-a-node](stopping-a-node.md): Handing over leaderships at SIGTERM
 - [degraded-machines](degraded-machines.md): Slow nodes and full disks

@@ -83,6 +83,43 @@ Eight older patches were rewritten for the new code, and are found by seed 81. S
 `recovery-aborts-committed-operations` survived 200 seeds, since only a lossy recovery shows it; a scenario test fails with it.
 A patch that lets nodes of different cluster IDs exchange messages survived too, and is not kept: an excluded node is told at its first message, and exits.
 
+## Scripted rounds
+
+A [later check](promise-check.md#reuse-values-reports-and-erasures) gave each planted bug 10 to 30 seeds, missed seven, and ran none for five. No patch was stale. Most needed a schedule that hundreds of seeds
+draw once, so every change of a message decided anew whether a short run would notice them.
+
+| Option | Outcome |
+|---|---|
+| Check each configuration entry and election against restated rules | Not built. It would notice each patch at once, but says nothing about a flaw in the rules themselves |
+| Draw the step, the cloned voter and the sides of a fork at random | Not built. By counting its choices, one such round in 256 fits the promotion of a third voter |
+| **Script the order of the model's counterexamples, and leave the rest random** | Chosen. The usual checks judge the outcome. The seed's remainder selects the script, so each occurs once in 29 seeds |
+
+A scripted round takes the place of a random one, if the seed has any. In 3,000 seeds, the forks met 609 of the 653 entries that they waited for.
+
+| Planted bug | Why it was missed | What finds it | First seed |
+|---|---|---|---|
+| `identity-reboot-keeps-vote`, `identity-new-store-votes`, `identity-unnamed-acknowledges` | Too few seeds | A second machine appears as the network divides | 2, 2, 2 |
+| `identity-replaced-in-one-entry`, `identity-pending-new-store-votes` | The same | A fork at the admission | 3, 4 |
+| `identity-pending-old-store-votes`, `identity-only-named-candidates` | The same | A fork, or the leader's reboot, at the settlement | 5, 6 |
+| `identity-third-voter-leaves-at-once`, `identity-third-voter-enters-at-once` | The same | A fork at the demotion or the promotion | 7, 8 |
+| `ack-at-commit` | Followers infer most commits, and a cut spared the messages in flight, so they learned of the rest | A leader with a slow disk is cut off at its acknowledgement, and those messages are dropped | 11 |
+| `read-during-restore` | Too few seeds; it was found at seed 24 | One range gets no batches of a restore | 4 |
+| `write-during-restore` | The foreign write mostly preceded the fence, or was absent | A write follows that interruption | 8 |
+| `discard-committed-restore` | All ranges open within one round trip | One range gets no opening | 20 |
+| `recovery-forgets-previous-ids` | It showed only if a node of the first recovery returned after the second | Each participant must list all earlier IDs | 1 |
+| `loss-keeps-staged-copy` | The client's retry stages the same tag, which discards the old copy | A save that nobody repeats, and that the first range has lost | 69 |
+
+The causes are from reading, apart from the seed 24. Of 77 planted bugs, the seeds 1 to 120 were run for 63 on the code of commit 4c2392aa, before its rebase. They found 59, the last at seed 84, and all pass without a patch.
+The other 18 each failed the test that [testing.md](../docs/testing.md#planted-bugs) names.
+
+A thirteenth script aimed at `recovery-ignores-uncommitted-entries`: one follower misses a write, and the other reboots at its acknowledgement. It found the bug in 1 of 14 runs, which is no better than the
+random rounds, and is not kept. Probably the rebooted follower has mostly stored a later commit index than the other has.
+
+Two checks that the redesign had weakened are back. Before a lossy recovery, the run waits until every participant has loaded its tags and stored what it has applied, so no replica is left out of the lower bound.
+And a rollback undoes a recovery under random load and crashes, after which the two clusters run side by side. Neither found a defect.
+
+The seeds found two gaps in the [orderly stop](bugs/promotion-during-a-stop.md), both through delayed frames. A profile was flat, with the codec at 16%, so the seeds were not made faster.
+
 ## What the seeds found
 
 | Symptom | Cause | Fix |
