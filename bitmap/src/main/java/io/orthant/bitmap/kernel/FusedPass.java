@@ -26,11 +26,21 @@ public final class FusedPass {
 
     private final long[] operands = new long[MAX_OPERANDS];
     private final long[] paddedOperands = new long[TRIPLE_CLAUSES * TRIPLE_WIDTH];
+    private final boolean padsTriples;
     private int count;
     /** Has a bit at the index after each clause's last operand. */
     private int clauseEnds;
 
     private boolean isLastNegated;
+
+    /** The masks of the general loop are cheap only with AVX-512, which gains nothing from the triples (journal/skipping-rows.md). */
+    public FusedPass() {
+        this(VECTOR_BYTES < Bitsets.ALIGNMENT);
+    }
+
+    FusedPass(boolean padsTriples) {
+        this.padsTriples = padsTriples;
+    }
 
     /** Adds {@code bitset} to the current clause. */
     public void addOperand(long bitset) {
@@ -57,7 +67,7 @@ public final class FusedPass {
             }
         } else if (padClauses(SINGLE_CLAUSES, 1)) {
             cardinality = combineSingles(paddedOperands, negationBits, target, tileCount);
-        } else if (padClauses(TRIPLE_CLAUSES, TRIPLE_WIDTH)) {
+        } else if (padsTriples && padClauses(TRIPLE_CLAUSES, TRIPLE_WIDTH)) {
             cardinality = combineTriples(paddedOperands, negationBits, target, tileCount);
         } else {
             cardinality = combineOperands(operands, count, clauseEnds, negationBits, target, tileCount);

@@ -7,6 +7,8 @@ import java.util.BitSet;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class KernelTest {
     private final Scratch scratch = new Scratch();
@@ -103,14 +105,15 @@ class KernelTest {
         }
     }
 
-    @Test
-    void combinesEveryPartitionOfOperandsIntoClauses() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void combinesEveryPartitionOfOperandsIntoClauses(boolean padsTriples) {
         long[] operands = new long[FusedPass.MAX_OPERANDS];
         for (int index = 0; index < operands.length; index++) {
             operands[index] = allocateBitset();
             Memory.write(operands[index], random.longs(Bitsets.WORDS).toArray());
         }
-        FusedPass pass = new FusedPass();
+        FusedPass pass = new FusedPass(padsTriples);
         long target = allocateBitset();
         // Bit 0 of a shape negates its last clause, and each further bit ends a clause after that many operands.
         for (int shape = 2; shape < 2 << operands.length; shape++) {
