@@ -50,6 +50,7 @@ final class ApplyRun implements AutoCloseable {
     private final RangeContent content;
     private final TagDictionary.Pin pin;
     private final NewUsers newUsers;
+    private final AssignQueue assignments;
     private final List<PageWriter> taskWriters = new ArrayList<>(1);
     private final Target live = new Target();
     private final Target copy = new Target();
@@ -68,6 +69,7 @@ final class ApplyRun implements AutoCloseable {
         this.content = content;
         pin = content.names.pinIds();
         newUsers = new NewUsers(content);
+        assignments = new AssignQueue(content.assignIndexes);
     }
 
     /** Returns about the heap that the buffered edits will take once they are applied. */
@@ -105,6 +107,7 @@ final class ApplyRun implements AutoCloseable {
                 }
             }
         }
+        assignments.flushTo(edits);
         mapper.finishBatch();
         return changedUserCount;
     }
@@ -163,7 +166,8 @@ final class ApplyRun implements AutoCloseable {
     private void appendUpdate(
             UpdateBatch batch, UpdateBatch.Cursor update, int foundId, BatchMapper mapper, List<TagSet> stagedTargets) {
         Kind kind = update.getKind();
-        if (kind.hasPrefix()) {
+        if (kind.hasPrefix() && content.assignIndexes.hasExcess()) {
+            assignments.flushTo(edits);
             content.assignIndexes.discardExcess();
         }
         int tagId = kind == Kind.UNASSIGN ? NO_TAG : foundId;
@@ -174,6 +178,9 @@ final class ApplyRun implements AutoCloseable {
         }
         setTarget(live, tagId, batch.getBytes(), update.getTagOffset(), update, 0);
         setStagedTarget(update, stagedTargets);
+        if (!kind.hasPrefix() && !(live.coveringIndexes.isEmpty() && copy.coveringIndexes.isEmpty())) {
+            assignments.flushTo(edits);
+        }
         if (isMerged(batch, update)) {
             IdSet rows = mapper.mapUpdate(update);
             appendWholeUpdate(live, kind, rows);
@@ -303,7 +310,8 @@ final class ApplyRun implements AutoCloseable {
                 continue;
             }
             if (target.clearedIndex != null) {
-                removeFromOtherTags(target.clearedIndex, row, tagId);
+                assignments.appendAssignment(target.clearedIndex, target.coveringIndexes, tagId, row, edits);
+                continue;
             }
             if (tagId == NO_TAG) {
                 continue;
@@ -317,13 +325,6 @@ final class ApplyRun implements AutoCloseable {
             for (int index = 0; index < target.coveringIndexes.size(); index++) {
                 target.coveringIndexes.get(index).recordEdit(row, tagId, kind != Kind.REMOVE);
             }
-        }
-    }
-
-    private void removeFromOtherTags(AssignIndex index, int row, int keptId) {
-        for (int tagId = index.findOtherTag(row, keptId); tagId != NO_TAG; tagId = index.findOtherTag(row, keptId)) {
-            edits.appendEdit(tagId, row, SortedEdits.REMOVE);
-            content.assignIndexes.recordRemoval(index, row, tagId);
         }
     }
 
@@ -349,6 +350,7 @@ final class ApplyRun implements AutoCloseable {
     }
 
     private void addNewUsers() {
+        assignments.flushTo(edits);
         newUsers.collectRows(edits, searchedEditCount);
         searchedEditCount = edits.getCount();
         IdSet rows = newUsers.takeRows();

@@ -79,6 +79,12 @@ final class AssignIndex {
         }
     }
 
+    /** Returns the list of {@code row}, and so loads it into the CPU cache. */
+    int readList(int row) {
+        long list = findList(row);
+        return list == 0 ? 0 : Memory.getInt(list);
+    }
+
     /** Returns a tag of {@code row} other than {@code keptId}, or {@code NO_TAG}. */
     int findOtherTag(int row, int keptId) {
         long list = findList(row);

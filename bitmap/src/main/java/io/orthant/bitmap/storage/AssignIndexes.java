@@ -27,6 +27,10 @@ final class AssignIndexes {
         return indexes.isEmpty();
     }
 
+    boolean hasExcess() {
+        return indexes.size() > MAX_INDEX_COUNT;
+    }
+
     /** Returns the index of exactly this prefix, and records its use. */
     @Nullable
     AssignIndex findIndex(byte[] bytes, int offset, int length, int clockSeconds) {
@@ -71,7 +75,7 @@ final class AssignIndexes {
     /** Enters the removal of a tag that {@code source} lists, also in the indexes of longer and shorter prefixes. */
     void recordRemoval(AssignIndex source, int row, int tagId) {
         for (AssignIndex index : indexes) {
-            if (index.coversName(source.prefix, 0, source.prefix.length)
+            if (index.equals(source) || index.coversName(source.prefix, 0, source.prefix.length)
                     || source.coversName(index.prefix, 0, index.prefix.length)) {
                 index.recordEdit(row, tagId, false);
             }
@@ -106,7 +110,7 @@ final class AssignIndexes {
 
     /** Discards the least recently used indexes above the limit. No run may be using one. */
     void discardExcess() {
-        while (indexes.size() > MAX_INDEX_COUNT) {
+        while (hasExcess()) {
             discardIndex(indexes.stream()
                     .min(Comparator.comparingInt(index -> index.usedSeconds))
                     .orElseThrow());
