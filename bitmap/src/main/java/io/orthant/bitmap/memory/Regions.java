@@ -87,6 +87,6 @@ final class Regions {
     }
 
     private static boolean usesHugePages(long byteCount) {
-        return Libc.IS_LINUX && byteCount % HUGE_PAGE_BYTES == 0;
+        return Libc.IS_LINUX && byteCount >= HUGE_PAGE_BYTES;
     }
 }
