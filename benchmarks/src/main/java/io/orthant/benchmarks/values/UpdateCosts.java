@@ -42,7 +42,7 @@ final class UpdateCosts {
             }
             measureKinds(
                     store,
-                    DAY_COUNT + " tags of " + percent + "%",
+                    DAY_COUNT + " tags of " + percent + "% with " + span + " values",
                     DAY_COUNT,
                     List.of(Kind.PUT, Kind.INCREMENT),
                     scale);

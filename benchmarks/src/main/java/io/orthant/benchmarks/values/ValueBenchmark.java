@@ -74,10 +74,13 @@ public final class ValueBenchmark implements Callable<Integer> {
                 case CROSSTAB -> CrosstabCost.measureCrosstab(userCount, seed, roundCount);
                 case UPDATES -> {
                     UpdateCosts costs = new UpdateCosts(seed, roundCount);
+                    costs.measureValues(95, 100, 0);
+                    costs.measureValues(50, 500_000, 2);
                     costs.measureValues(20, 7, 0);
+                    costs.measureValues(20, 500_000, 2);
+                    costs.measureValues(2, 30_000, 2);
                     costs.measureValues(1, 30_000, 2);
-                    costs.measureAssignments(50);
-                    costs.measureAssignments(30_000);
+                    List.of(2, 50, 1_000, 30_000).forEach(costs::measureAssignments);
                 }
             }
         }

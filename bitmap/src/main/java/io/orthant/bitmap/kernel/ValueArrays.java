@@ -27,6 +27,9 @@ public final class ValueArrays {
     static final int GROUP_BYTES = 128;
     static final int GROUP_WORDS = GROUP_BYTES / Long.BYTES;
 
+    /** A group has two cache lines. */
+    private static final int LINE_WORDS = GROUP_WORDS / 2;
+
     /** A mask must fit a long. */
     static final VectorShape SHAPE =
             ByteVector.SPECIES_PREFERRED.length() > Long.SIZE ? VectorShape.S_512_BIT : VectorShape.preferredShape();
@@ -65,14 +68,22 @@ public final class ValueArrays {
         putWord(words, index, getWord(words, index) & word);
     }
 
-    /** Counts the members of a group below its bit {@code index}. It reads all words, since the end of a loop would be mispredicted. */
-    public static int countBitsBefore(long group, int index) {
-        int wordIndex = index >>> 6;
-        int count = Long.bitCount(getWord(group, wordIndex) & ~(-1L << index));
-        for (int other = 0; other < GROUP_WORDS - 1; other++) {
-            count += Long.bitCount(getWord(group, other)) & (other - wordIndex) >> 31;
+    /**
+     * Returns the index that the value of {@code row} has or would get, if its group of the bitset {@code members} has the indexes {@code
+     * [start, end)}. It counts from the nearer end, and so reads one cache line. It has no branch, which would be mispredicted.
+     */
+    public static int findIndex(long members, int row, int start, int end) {
+        long line = members + (long) (row >>> 6 & -LINE_WORDS) * Long.BYTES;
+        int wordIndex = row >>> 6 & (LINE_WORDS - 1);
+        int countBefore = Long.bitCount(getWord(line, wordIndex) & ~(-1L << row));
+        int lineCount = 0;
+        for (int other = 0; other < LINE_WORDS; other++) {
+            int wordCount = Long.bitCount(getWord(line, other));
+            countBefore += wordCount & (other - wordIndex) >> 31;
+            lineCount += wordCount;
         }
-        return count;
+        int secondLineMask = -(row >>> 6 & LINE_WORDS) >> 31;
+        return start + ((end - lineCount - start) & secondLineMask) + countBefore;
     }
 
     /** Keeps the n-th set bit of {@code words} if bit n of {@code bits} is set. */

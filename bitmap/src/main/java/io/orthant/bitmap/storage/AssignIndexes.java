@@ -75,7 +75,8 @@ final class AssignIndexes {
     /** Enters the removal of a tag that {@code source} lists, also in the indexes of longer and shorter prefixes. */
     void recordRemoval(AssignIndex source, int row, int tagId) {
         for (AssignIndex index : indexes) {
-            if (index.equals(source) || index.coversName(source.prefix, 0, source.prefix.length)
+            if (index.equals(source)
+                    || index.coversName(source.prefix, 0, source.prefix.length)
                     || source.coversName(index.prefix, 0, index.prefix.length)) {
                 index.recordEdit(row, tagId, false);
             }

@@ -4,7 +4,6 @@ import static io.orthant.bitmap.names.TagDictionary.NO_TAG;
 
 import java.util.ArrayList;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Assignments of single rows that an {@link ApplyRun} has not yet turned into removes and an add. Each starts with a cache miss in its {@link
@@ -26,7 +25,8 @@ final class AssignQueue {
     }
 
     /** Queues the removal of {@code row} from the other tags of {@code clearedIndex}, and its add unless {@code tagId} is {@code NO_TAG}. */
-    void appendAssignment(AssignIndex clearedIndex, List<AssignIndex> coveringIndexes, int tagId, int row, PendingEdits edits) {
+    void appendAssignment(
+            AssignIndex clearedIndex, List<AssignIndex> coveringIndexes, int tagId, int row, PendingEdits edits) {
         assignments.add(new Assignment(clearedIndex, coveringIndexes, tagId, row));
         if (assignments.size() == CAPACITY) {
             flushTo(edits);
@@ -49,7 +49,9 @@ final class AssignQueue {
         AssignIndex cleared = assignment.clearedIndex;
         int row = assignment.row;
         int keptId = assignment.tagId;
-        for (int tagId = cleared.findOtherTag(row, keptId); tagId != NO_TAG; tagId = cleared.findOtherTag(row, keptId)) {
+        for (int tagId = cleared.findOtherTag(row, keptId);
+                tagId != NO_TAG;
+                tagId = cleared.findOtherTag(row, keptId)) {
             edits.appendEdit(tagId, row, SortedEdits.REMOVE);
             indexes.recordRemoval(cleared, row, tagId);
         }

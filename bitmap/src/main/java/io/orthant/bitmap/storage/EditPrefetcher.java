@@ -55,7 +55,7 @@ final class EditPrefetcher {
         }
         loadAddresses();
         if (hasValueBlocks) {
-            loadValues(edits.rows(), fromIndex, count);
+            loadValues(edits.rows(), edits.kinds(), fromIndex, count);
         }
         return fromIndex + count;
     }
@@ -83,7 +83,7 @@ final class EditPrefetcher {
         loadAddresses();
     }
 
-    private void loadValues(int[] rows, int fromIndex, int count) {
+    private void loadValues(int[] rows, byte[] kinds, int fromIndex, int count) {
         Prefetcher prefetcher = valuePrefetcher == null ? new Prefetcher(VALUE_LINE_COUNT) : valuePrefetcher;
         valuePrefetcher = prefetcher;
         for (int index = 0; index < count; index++) {
@@ -94,7 +94,8 @@ final class EditPrefetcher {
         prefetcher.loadExtents();
         for (int index = 0; index < count; index++) {
             if (openValues(slots[index])) {
-                valueBlock.requestSlots(rows[fromIndex + index], prefetcher);
+                valueBlock.requestSlots(
+                        rows[fromIndex + index], kinds[fromIndex + index] == SortedEdits.REMOVE, prefetcher);
             }
         }
         prefetcher.loadExtents();

@@ -30,8 +30,8 @@ public final class ValueBlock {
 
         private static final int MAX_SHORT_ROW_COUNT = 512;
 
-        /** From a density of 1/32 on, a bitset takes at most twice the memory of a list, and its values are faster to add up. */
-        private static final int MIN_BITSET_MEMBERS_PER_TILE = Bitsets.BITS / 32;
+        /** The density of 1/64 from which a tag without values is a bitset. An insertion into a longer list would cost six adds to that. */
+        private static final int MIN_BITSET_MEMBERS_PER_TILE = Bitsets.BITS / 64;
 
         final int keyBytes;
         final int groupShift;
@@ -201,23 +201,37 @@ public final class ValueBlock {
     public void requestGroup(int row, Prefetcher prefetcher) {
         if (coversRow(row)) {
             int group = row >>> layout.groupShift;
-            prefetcher.addExtent(locateGroup(group), Integer.BYTES);
             if (layout == Layout.BITSET) {
-                prefetcher.addExtent(locateBits(group), BITSET_GROUP_BYTES);
+                // An insertion also reads the previous group's end and limit.
+                prefetcher.addExtent(locateGroup(group) - 2L * Integer.BYTES, 5L * Integer.BYTES);
+                prefetcher.addExtent(members + row / Byte.SIZE, 1);
             } else {
+                prefetcher.addExtent(locateGroup(group), Integer.BYTES);
                 prefetcher.addExtent(locateGroup(group) + tableBytes, Integer.BYTES);
             }
         }
     }
 
-    /** Requests the slots that an insertion of {@code row} would move. The memory of {@link #requestGroup} should be loaded. */
-    public void requestSlots(int row, Prefetcher prefetcher) {
-        if (coversRow(row)) {
-            int group = row >>> layout.groupShift;
-            int slot = Math.max(getStart(group), estimateSlot(row) - SEARCH_RADIUS / 2);
-            long count = Math.min(getEnd(group) + 1 - slot, MAX_REQUESTED_SLOT_COUNT);
-            prefetcher.addExtent(locateValue(slot), count * width);
-            prefetcher.addExtent(locateKey(slot), count * layout.keyBytes);
+    /** Requests the slots that an edit of {@code row} would read or move. The memory of {@link #requestGroup} should be loaded. */
+    public void requestSlots(int row, boolean isRemoval, Prefetcher prefetcher) {
+        if (!coversRow(row)) {
+            return;
+        }
+        int group = row >>> layout.groupShift;
+        // Searching a list would wait for its keys, so its row counts as new.
+        int foundSlot = layout == Layout.BITSET ? findSlot(row) : ~estimateSlot(row);
+        int slot = Math.max(foundSlot, ~foundSlot);
+        int radius = layout == Layout.BITSET ? 0 : SEARCH_RADIUS / 2;
+        int from = Math.max(getStart(group), slot - radius);
+        int to = Math.min(getEnd(group), slot + radius) + 1;
+        if (isRemoval || (foundSlot < 0 && !insertsDownward(group, slot))) {
+            to = Math.min(getEnd(group) + 1, from + MAX_REQUESTED_SLOT_COUNT);
+        } else if (foundSlot < 0) {
+            from = Math.max(getStart(group) - 1, to - MAX_REQUESTED_SLOT_COUNT);
+        }
+        prefetcher.addExtent(locateValue(from), (long) (to - from) * width);
+        if (layout != Layout.BITSET) {
+            prefetcher.addExtent(locateKey(from), (long) (to - from) * layout.keyBytes);
         }
     }
 
@@ -251,7 +265,7 @@ public final class ValueBlock {
         if (layout == Layout.BITSET) {
             long wordAddress = members + (long) (row >>> 6) * Long.BYTES;
             long word = Memory.getLong(wordAddress);
-            slot += ValueArrays.countBitsBefore(locateBits(group), row & ((1 << layout.groupShift) - 1));
+            slot = ValueArrays.findIndex(members, row, slot, getEnd(group));
             return (word >>> row & 1) != 0 ? slot : ~slot;
         }
         int length = getEnd(group) - slot;
@@ -272,6 +286,17 @@ public final class ValueBlock {
         }
         int foundKey = getKey(slot);
         return foundKey == key ? slot : ~(slot + ((foundKey - key) >>> 31));
+    }
+
+    /** Returns whether an insertion at {@code slot} should move the earlier members into the gap of the previous group, instead of the later ones into the group's own. */
+    boolean insertsDownward(int group, int slot) {
+        int start = getStart(group);
+        int end = getEnd(group);
+        return group > 0
+                && start < end
+                && getLimit(group - 1) == start
+                && getEnd(group - 1) < start
+                && (slot - start < end - slot || (slot < end && end == getLimit(group)));
     }
 
     boolean coversRow(int row) {
@@ -413,7 +438,7 @@ public final class ValueBlock {
                                 : product >>> layout.groupShift);
     }
 
-    private long locateKey(int slot) {
+    long locateKey(int slot) {
         return members + (long) slot * layout.keyBytes;
     }
 

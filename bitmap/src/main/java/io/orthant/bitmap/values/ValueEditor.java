@@ -12,7 +12,7 @@ import java.util.function.IntUnaryOperator;
 /**
  * Edits one {@link ValueBlock} at a time. Each edit returns the row's previous millionths, or {@link Decimals#NO_VALUE}.
  *
- * <p>A new member takes a slot of its group's gap. A group without a gap moves to the free end, with a larger one. The editor
+ * <p>A new member takes a slot of the gap after or before its group, whichever is nearer. A group without a gap moves to the free end, with a larger one. The editor
  * rewrites the block if the free end is used up, a value needs another width or scale, or the block is shared. Each rewrite leaves
  * gaps in proportion to the members, so an edit takes amortized constant time.
  */
@@ -136,10 +136,18 @@ public final class ValueEditor {
         return oldValue;
     }
 
-    /** Returns the slot of the new member, which is {@code insertionSlot} unless its group has to move. */
+    /** Returns the slot of the new member, which precedes the member at {@code insertionSlot}. */
     private int insertRow(int row, int insertionSlot) {
         int group = row >>> block.getLayout().groupShift;
         int slot = insertionSlot;
+        if (block.insertsDownward(group, slot)) {
+            int start = block.getStart(group) - 1;
+            block.copySlots(start, block, start + 1, --slot - start);
+            block.setGroup(group - 1, block.getStart(group - 1), block.getEnd(group - 1), start);
+            block.setGroup(group, start, block.getEnd(group), block.getLimit(group));
+            block.putMember(slot, row);
+            return slot;
+        }
         if (block.getEnd(group) == block.getLimit(group)) {
             if (!tryGrowGroup(group)) {
                 rewriteBlock(row, block.getFormat());
