@@ -17,10 +17,6 @@ import jdk.incubator.vector.VectorSpecies;
 public final class ValueAdditions {
     public static final boolean IS_SUPPORTED = Bitsets.COMPRESSES_VECTORS;
 
-    private static final int STEP_ROWS = 4;
-
-    public static final int ROW_LIST_BYTES = (ValueArrays.GROUP_WORDS * Long.SIZE + STEP_ROWS) * Character.BYTES;
-
     private static final long LANE_MASK = (1L << INTS.length()) - 1;
 
     // As many lanes as the sums have.
@@ -56,25 +52,6 @@ public final class ValueAdditions {
                 value += (long) Long.bitCount(laneBits) * width;
             }
         }
-    }
-
-    /** Like {@link #addValues}, but faster for few members. {@code rows} is scratch memory of {@link #ROW_LIST_BYTES}. */
-    public static void addSparseValues(long sums, long members, long values, int width, int factor, long rows) {
-        long end = rows;
-        for (int index = 0; index < ValueArrays.GROUP_WORDS; index = (index + 1) & Bitsets.OFFSET_MASK) {
-            long word = ValueArrays.getWord(members, index);
-            long step = end;
-            end += (long) Long.bitCount(word) * Character.BYTES;
-            // Most words take one step, so the branch is predictable. The next word overwrites the surplus rows.
-            do {
-                for (int lane = 0; lane < STEP_ROWS; lane++) {
-                    Memory.putChar(step, lane, index * Long.SIZE + Long.numberOfTrailingZeros(word));
-                    word &= word - 1;
-                }
-                step += STEP_ROWS * Character.BYTES;
-            } while (word != 0);
-        }
-        addListedValues(sums, rows, (int) (end - rows) / Character.BYTES, values, width, factor);
     }
 
     /** Adds {@code factor} times the values, which have at most 4 bytes, to the sums of a {@linkplain ValueLists list} of rows. */

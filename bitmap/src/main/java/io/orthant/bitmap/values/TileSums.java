@@ -23,14 +23,10 @@ public final class TileSums implements TileValues {
     private static final int SPLIT_WIDTH = 2 * Long.BYTES;
     private static final int GROUP_ROWS = BITSET_GROUP_BYTES * Byte.SIZE;
 
-    /** Below this density, listing the members of a bitset is faster than adding a vector to all sums. */
-    private static final int MIN_VECTORIZED_MEMBERS_PER_TILE = Bitsets.BITS / 20;
-
     private final int scale;
     private final BigInteger magnitude;
     private final int width;
     private final long sums;
-    private final long rowList;
 
     /**
      * @param formats one for each addend
@@ -46,8 +42,7 @@ public final class TileSums implements TileValues {
         width = bound.bitLength() < Integer.SIZE
                 ? Integer.BYTES
                 : bound.bitLength() < Long.SIZE ? Long.BYTES : SPLIT_WIDTH;
-        sums = allocator.applyAsLong((long) Bitsets.BITS * width + ValueAdditions.ROW_LIST_BYTES);
-        rowList = sums + (long) Bitsets.BITS * width;
+        sums = allocator.applyAsLong((long) Bitsets.BITS * width);
     }
 
     /** Returns whether a tile of a bitset is added with vectors, in a time that does not depend on its members. */
@@ -83,15 +78,11 @@ public final class TileSums implements TileValues {
             return;
         }
         int group = Layout.BITSET.countGroups(tile);
-        boolean isSparse = block.getMemberCount() / block.getTileCount() < MIN_VECTORIZED_MEMBERS_PER_TILE;
         for (int row = 0; row < Bitsets.BITS; row += GROUP_ROWS, group++) {
             long values = block.locateValue(block.getStart(group));
-            if (addsVectors() && !isSparse) {
+            if (addsVectors()) {
                 ValueAdditions.addValues(
                         locateSum(row), block.locateBits(group), values, block.getWidth(), (int) factor);
-            } else if (width == Integer.BYTES) {
-                ValueAdditions.addSparseValues(
-                        locateSum(row), block.locateBits(group), values, block.getWidth(), (int) factor, rowList);
             } else {
                 addGroup(row, block.locateBits(group), values, block.getWidth(), factor);
             }

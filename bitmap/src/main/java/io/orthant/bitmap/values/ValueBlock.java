@@ -30,8 +30,8 @@ public final class ValueBlock {
 
         private static final int MAX_SHORT_ROW_COUNT = 512;
 
-        /** The density of 1/64 from which a tag without values is a bitset. An insertion into a longer list would cost six adds to that. */
-        private static final int MIN_BITSET_MEMBERS_PER_TILE = Bitsets.BITS / 64;
+        /** From a density of 1/32 on, a bitset takes at most twice the memory of a list, and its values are about as fast to add up. */
+        private static final int MIN_BITSET_MEMBERS_PER_TILE = Bitsets.BITS / 32;
 
         final int keyBytes;
         final int groupShift;
