@@ -1,6 +1,7 @@
 package io.orthant.bitmap.values;
 
 import io.orthant.bitmap.Decimals;
+import io.orthant.bitmap.kernel.ValueArrays;
 
 /** What some values need: {@code scale} decimal places, and {@code magnitude} as a bound of their absolute values in those units. */
 public record ValueFormat(int scale, long magnitude) {
@@ -10,7 +11,7 @@ public record ValueFormat(int scale, long magnitude) {
     public static final ValueFormat ONES = new ValueFormat(0, 1);
 
     public int getWidth() {
-        return Decimals.findWidth(0, magnitude);
+        return ValueArrays.findWidth(magnitude);
     }
 
     /** Returns the narrowest format that also holds {@code millionths}. */

@@ -22,6 +22,8 @@ import java.util.SplittableRandom;
 import java.util.TreeMap;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class ValueBlockTest {
     private static final int TILE_COUNT = 3;
@@ -44,7 +46,7 @@ class ValueBlockTest {
             boolean onlyRemoves = random.nextInt(6) == 0;
             long unit = Decimals.getUnit(new int[] {0, 0, 2, 6}[random.nextInt(4)]);
             long limit = Math.min(
-                    new long[] {9, 127, 32_767, 1L << 26, Long.MAX_VALUE}[random.nextInt(5)],
+                    new long[] {9, 127, 32_767, 8_388_607, 1L << 26, Long.MAX_VALUE}[random.nextInt(6)],
                     Decimals.MAX_VALUE / unit);
             ValueEditor editor = new ValueEditor(heap);
             editor.openBlock(address);
@@ -123,18 +125,26 @@ class ValueBlockTest {
         assertThat(layouts).containsExactly(ValueBlock.Layout.values());
     }
 
-    @Test
-    void fullTilesTakeAboutOneByteAndOneBitPerValue() {
-        ValueEditor editor = new ValueEditor(heap);
-        editor.openBlock(new Tag().address);
-        for (int row = 0; row < ROW_COUNT; row++) {
-            editor.putValue(row, -127 * Decimals.ONE);
-        }
-        BlockScanner scanner = createScanner(new ValueBlock().open(editor.finishBlock()));
+    /** The limits of each width, which also give the largest sums of a lane. */
+    @ParameterizedTest
+    @CsvSource({"127, 1", "128, 2", "32767, 2", "32768, 3", "8388607, 3", "8388608, 4", "2147483647, 4", "2147483648, 8"
+    })
+    void fullTilesTakeTheNarrowestWidthAndKeepTheirSums(long magnitude, int expectedWidth) {
         Bitsets.fill(bitset, -1L);
+        for (long units : new long[] {magnitude, -magnitude}) {
+            ValueEditor editor = new ValueEditor(heap);
+            editor.openBlock(new Tag().address);
+            for (int row = 0; row < ROW_COUNT; row++) {
+                editor.putValue(row, units * Decimals.ONE);
+            }
+            ValueBlock block = new ValueBlock().open(editor.finishBlock());
 
-        assertThat(heap.getUsedBytes()).isLessThan(ROW_COUNT * 3L / 2);
-        assertThat(scanner.computeTotals(bitset).sum()).isEqualByComparingTo(BigDecimal.valueOf(-127L * Bitsets.BITS));
+            assertThat(block.getWidth()).isEqualTo(expectedWidth);
+            assertThat(heap.getUsedBytes()).isLessThan(ROW_COUNT * 3L * expectedWidth / 2);
+            assertThat(createScanner(block).computeTotals(bitset).sum())
+                    .isEqualByComparingTo(BigDecimal.valueOf(units * Bitsets.BITS));
+            heap.release(block.getAddress());
+        }
     }
 
     @Test
@@ -153,7 +163,7 @@ class ValueBlockTest {
                 checkScans(scanner, expected, random);
             }
         }
-        assertThat(forms).hasSize(3 * 4);
+        assertThat(forms).hasSize(3 * 5);
     }
 
     @Test
