@@ -44,12 +44,7 @@ public final class ValueAdditions {
                         : width == Short.BYTES
                                 ? (IntVector) ShortVector.fromMemorySegment(SHORTS, ADDRESS_SPACE, address, ORDER)
                                         .convertShape(VectorOperators.S2I, INTS, 0)
-                                : width == ValueArrays.TRIPLE_BYTES
-                                        ? ByteVector.fromMemorySegment(ValueArrays.BYTES, ADDRESS_SPACE, address, ORDER)
-                                                .rearrange(ValueArrays.TRIPLE_SHUFFLE)
-                                                .reinterpretAsInts()
-                                                .lanewise(VectorOperators.ASHR, Byte.SIZE)
-                                        : IntVector.fromMemorySegment(INTS, ADDRESS_SPACE, address, ORDER);
+                                : IntVector.fromMemorySegment(INTS, ADDRESS_SPACE, address, ORDER);
                 addends.mul(factor)
                         .expand(VectorMask.fromLong(INTS, laneBits))
                         .add(IntVector.fromMemorySegment(INTS, ADDRESS_SPACE, sum + (long) lane * Integer.BYTES, ORDER))

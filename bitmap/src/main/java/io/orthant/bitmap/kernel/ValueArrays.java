@@ -8,11 +8,10 @@ import static java.lang.foreign.ValueLayout.JAVA_LONG_UNALIGNED;
 import jdk.incubator.vector.ByteVector;
 import jdk.incubator.vector.LongVector;
 import jdk.incubator.vector.VectorShape;
-import jdk.incubator.vector.VectorShuffle;
 import jdk.incubator.vector.VectorSpecies;
 
 /**
- * Arrays of signed values with a width of 1, 2, 3, 4 or 8 bytes, which belong to the members of a bitset in row order. A <em>group</em> is
+ * Arrays of signed values with a width of 1, 2, 4 or 8 bytes, which belong to the members of a bitset in row order. A <em>group</em> is
  * 1,024 bits of that bitset.
  */
 public final class ValueArrays {
@@ -24,9 +23,6 @@ public final class ValueArrays {
 
     /** The 32-bit words per group in a table of their first indexes. */
     public static final int GROUP_STRIDE = 3;
-
-    /** The width of most amounts in cents, which a kernel widens to 32-bit lanes. */
-    static final int TRIPLE_BYTES = 3;
 
     static final int GROUP_BYTES = 128;
     static final int GROUP_WORDS = GROUP_BYTES / Long.BYTES;
@@ -43,17 +39,7 @@ public final class ValueArrays {
     static final VectorSpecies<Integer> INTS = SHAPE.withLanes(int.class);
     static final VectorSpecies<Long> LONGS = SHAPE.withLanes(long.class);
 
-    /** Moves each value of {@link #TRIPLE_BYTES} to the high bytes of a 32-bit lane. */
-    static final VectorShuffle<Byte> TRIPLE_SHUFFLE =
-            VectorShuffle.fromOp(BYTES, lane -> Math.max(0, lane - lane / Integer.BYTES - 1));
-
     private ValueArrays() {}
-
-    /** Returns the narrowest width for values whose absolute value is at most {@code magnitude}. */
-    public static int findWidth(long magnitude) {
-        int byteCount = (Long.SIZE - Long.numberOfLeadingZeros(magnitude)) / Byte.SIZE + 1;
-        return byteCount <= Integer.BYTES ? byteCount : Long.BYTES;
-    }
 
     public static long getValue(long address, int width) {
         int unusedBits = Long.SIZE - width * Byte.SIZE;
@@ -64,10 +50,6 @@ public final class ValueArrays {
         switch (width) {
             case Byte.BYTES -> Memory.putByte(address, (int) value);
             case Short.BYTES -> Memory.putChar(address, 0, (int) value);
-            case TRIPLE_BYTES -> {
-                Memory.putChar(address, 0, (int) value);
-                Memory.putByte(address + Short.BYTES, (int) value >> Short.SIZE);
-            }
             case Integer.BYTES -> Memory.putInt(address, 0, (int) value);
             default -> Memory.putLong(address, value);
         }

@@ -8,8 +8,6 @@ import static io.orthant.bitmap.kernel.ValueArrays.BYTES;
 import static io.orthant.bitmap.kernel.ValueArrays.INTS;
 import static io.orthant.bitmap.kernel.ValueArrays.LONGS;
 import static io.orthant.bitmap.kernel.ValueArrays.SHORTS;
-import static io.orthant.bitmap.kernel.ValueArrays.TRIPLE_BYTES;
-import static io.orthant.bitmap.kernel.ValueArrays.TRIPLE_SHUFFLE;
 
 import jdk.incubator.vector.ByteVector;
 import jdk.incubator.vector.IntVector;
@@ -34,7 +32,7 @@ public final class ValueComparisons {
         switch (tile.width()) {
             case Byte.BYTES -> filterBytes(rows, tile, (byte) lowest, (byte) span, inversion);
             case Short.BYTES -> filterShorts(rows, tile, (short) lowest, (short) span, inversion);
-            case TRIPLE_BYTES, Integer.BYTES -> filterInts(rows, tile, (int) lowest, (int) span, inversion);
+            case Integer.BYTES -> filterInts(rows, tile, (int) lowest, (int) span, inversion);
             default -> filterLongs(rows, tile, lowest, span, inversion);
         }
     }
@@ -92,7 +90,6 @@ public final class ValueComparisons {
     }
 
     private static void filterInts(long rows, ValueTile tile, int lowest, int span, long inversion) {
-        int width = tile.width();
         IntVector lowests = IntVector.broadcast(INTS, lowest);
         IntVector spans = IntVector.broadcast(INTS, span);
         long address = 0;
@@ -102,18 +99,19 @@ public final class ValueComparisons {
             long bits = 0;
             int lane = 0;
             do {
-                long source = (address + (long) lane * width) & ADDRESS_MASK;
-                IntVector vector = width == TRIPLE_BYTES
-                        ? ByteVector.fromMemorySegment(BYTES, ADDRESS_SPACE, source, ORDER)
-                                .rearrange(TRIPLE_SHUFFLE)
-                                .reinterpretAsInts()
-                                .lanewise(VectorOperators.ASHR, Byte.SIZE)
-                        : IntVector.fromMemorySegment(INTS, ADDRESS_SPACE, source, ORDER);
-                bits |= vector.sub(lowests).compare(VectorOperators.ULE, spans).toLong() << lane;
+                bits |= IntVector.fromMemorySegment(
+                                        INTS,
+                                        ADDRESS_SPACE,
+                                        (address + (long) lane * Integer.BYTES) & ADDRESS_MASK,
+                                        ORDER)
+                                .sub(lowests)
+                                .compare(VectorOperators.ULE, spans)
+                                .toLong()
+                        << lane;
                 lane = (lane + INTS.length()) & OFFSET_MASK;
             } while (lane < Long.bitCount(members));
             ValueArrays.intersectWord(rows, index, Long.expand(bits ^ inversion, members));
-            address += (long) Long.bitCount(members) * width;
+            address += (long) Long.bitCount(members) * Integer.BYTES;
         }
     }
 

@@ -8,8 +8,6 @@ import static io.orthant.bitmap.kernel.ValueArrays.BYTES;
 import static io.orthant.bitmap.kernel.ValueArrays.INTS;
 import static io.orthant.bitmap.kernel.ValueArrays.LONGS;
 import static io.orthant.bitmap.kernel.ValueArrays.SHORTS;
-import static io.orthant.bitmap.kernel.ValueArrays.TRIPLE_BYTES;
-import static io.orthant.bitmap.kernel.ValueArrays.TRIPLE_SHUFFLE;
 import static jdk.incubator.vector.VectorOperators.ADD;
 import static jdk.incubator.vector.VectorOperators.ASHR;
 import static jdk.incubator.vector.VectorOperators.LSHL;
@@ -51,7 +49,7 @@ public final class ValueTotals {
                 }
             }
             case Short.BYTES -> addShorts(rows, tile);
-            case TRIPLE_BYTES, Integer.BYTES -> addInts(rows, tile);
+            case Integer.BYTES -> addInts(rows, tile);
             default -> addLongs(rows, tile);
         }
     }
@@ -140,7 +138,6 @@ public final class ValueTotals {
     }
 
     private void addInts(long rows, ValueTile tile) {
-        int width = tile.width();
         IntVector minima = IntVector.broadcast(INTS, Integer.MAX_VALUE);
         IntVector maxima = IntVector.broadcast(INTS, Integer.MIN_VALUE);
         IntVector zeros = IntVector.zero(INTS);
@@ -154,13 +151,8 @@ public final class ValueTotals {
             int lane = 0;
             do {
                 VectorMask<Integer> mask = VectorMask.fromLong(INTS, bits >>> lane);
-                long source = (address + (long) lane * width) & ADDRESS_MASK;
-                IntVector vector = width == TRIPLE_BYTES
-                        ? ByteVector.fromMemorySegment(BYTES, ADDRESS_SPACE, source, ORDER)
-                                .rearrange(TRIPLE_SHUFFLE)
-                                .reinterpretAsInts()
-                                .lanewise(ASHR, Byte.SIZE)
-                        : IntVector.fromMemorySegment(INTS, ADDRESS_SPACE, source, ORDER);
+                IntVector vector = IntVector.fromMemorySegment(
+                        INTS, ADDRESS_SPACE, (address + (long) lane * Integer.BYTES) & ADDRESS_MASK, ORDER);
                 minima = minima.lanewise(MIN, vector, mask);
                 maxima = maxima.lanewise(MAX, vector, mask);
                 LongVector pairs = zeros.blend(vector, mask).reinterpretAsLongs();
@@ -170,7 +162,7 @@ public final class ValueTotals {
                 lane = (lane + INTS.length()) & OFFSET_MASK;
             } while (lane < Long.bitCount(members));
             selectedCount += Long.bitCount(bits);
-            address += (long) Long.bitCount(members) * width;
+            address += (long) Long.bitCount(members) * Integer.BYTES;
         }
         lowSum += sums.reduceLanes(ADD);
         addExtremes(selectedCount, minima.reduceLanes(MIN), maxima.reduceLanes(MAX));

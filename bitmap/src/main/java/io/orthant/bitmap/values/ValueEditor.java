@@ -5,7 +5,6 @@ import static io.orthant.bitmap.Decimals.NO_VALUE;
 import io.orthant.bitmap.Decimals;
 import io.orthant.bitmap.IdInterval;
 import io.orthant.bitmap.kernel.Bitsets;
-import io.orthant.bitmap.kernel.ValueArrays;
 import io.orthant.bitmap.memory.NativeHeap;
 import io.orthant.bitmap.values.ValueBlock.Layout;
 import java.util.function.IntUnaryOperator;
@@ -123,7 +122,7 @@ public final class ValueEditor {
         int slot = foundSlot;
         if (isShared
                 || units * unit != millionths
-                || ValueArrays.findWidth(Math.abs(units)) > block.getWidth()
+                || Decimals.findWidth(0, Math.abs(units)) > block.getWidth()
                 || !block.coversRow(row)) {
             rewriteBlock(row, block.getFormat().includeValue(millionths));
             units = millionths / Decimals.getUnit(block.getScale());

@@ -1,7 +1,6 @@
 package io.orthant.bitmap.values;
 
 import io.orthant.bitmap.Decimals;
-import io.orthant.bitmap.kernel.ValueArrays;
 
 /** What some values need: {@code scale} decimal places, and {@code magnitude} as a bound of their absolute values in those units. */
 public record ValueFormat(int scale, long magnitude) {
@@ -11,7 +10,7 @@ public record ValueFormat(int scale, long magnitude) {
     public static final ValueFormat ONES = new ValueFormat(0, 1);
 
     public int getWidth() {
-        return ValueArrays.findWidth(magnitude);
+        return Decimals.findWidth(0, magnitude);
     }
 
     /** Returns the narrowest format that also holds {@code millionths}. */

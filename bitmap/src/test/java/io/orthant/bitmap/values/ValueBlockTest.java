@@ -46,7 +46,7 @@ class ValueBlockTest {
             boolean onlyRemoves = random.nextInt(6) == 0;
             long unit = Decimals.getUnit(new int[] {0, 0, 2, 6}[random.nextInt(4)]);
             long limit = Math.min(
-                    new long[] {9, 127, 32_767, 8_388_607, 1L << 26, Long.MAX_VALUE}[random.nextInt(6)],
+                    new long[] {9, 127, 32_767, 1L << 26, Long.MAX_VALUE}[random.nextInt(5)],
                     Decimals.MAX_VALUE / unit);
             ValueEditor editor = new ValueEditor(heap);
             editor.openBlock(address);
@@ -127,8 +127,7 @@ class ValueBlockTest {
 
     /** The limits of each width, which also give the largest sums of a lane. */
     @ParameterizedTest
-    @CsvSource({"127, 1", "128, 2", "32767, 2", "32768, 3", "8388607, 3", "8388608, 4", "2147483647, 4", "2147483648, 8"
-    })
+    @CsvSource({"127, 1", "128, 2", "32767, 2", "32768, 4", "2147483647, 4", "2147483648, 8"})
     void fullTilesTakeTheNarrowestWidthAndKeepTheirSums(long magnitude, int expectedWidth) {
         Bitsets.fill(bitset, -1L);
         for (long units : new long[] {magnitude, -magnitude}) {
@@ -163,7 +162,7 @@ class ValueBlockTest {
                 checkScans(scanner, expected, random);
             }
         }
-        assertThat(forms).hasSize(3 * 5);
+        assertThat(forms).hasSize(3 * 4);
     }
 
     @Test
