@@ -73,6 +73,7 @@ public final class ValueBlock {
     private static final Layout[] LAYOUTS = Layout.values();
 
     // The header starts with one byte each for the layout, the width and the scale.
+    private static final int HAS_INSERTIONS = 3;
     private static final int TILE_CAPACITY = 4;
     private static final int TILE_COUNT = 8;
     private static final int MEMBER_COUNT = 12;
@@ -399,6 +400,15 @@ public final class ValueBlock {
 
     void setMagnitude(long magnitude) {
         Memory.putLong(address + MAGNITUDE, magnitude);
+    }
+
+    /** Returns whether a member was added before others. Until then the groups need no gaps, which a scan would have to read. */
+    boolean hasInsertions() {
+        return Memory.getByte(address + HAS_INSERTIONS) != 0;
+    }
+
+    void markInsertions() {
+        Native.putByte(address + HAS_INSERTIONS, 1);
     }
 
     int getTileCapacity() {

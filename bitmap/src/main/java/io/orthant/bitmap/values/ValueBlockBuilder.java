@@ -19,6 +19,17 @@ public final class ValueBlockBuilder implements ValueBlock.MemberVisitor {
     private static final int FREE_END_DIVISOR = 16;
     private static final int SPARE_TILE_DIVISOR = 8;
 
+    /** The free slots of a block. */
+    private enum Slack {
+        NONE,
+
+        /** Any one row of the block's tiles can be appended without a rewrite. */
+        FREE_END,
+
+        /** Any one row of the block's tiles can be inserted without a rewrite. */
+        GAPS
+    }
+
     private final ValueBlock block;
     private final Layout layout;
     private final boolean hasGaps;
@@ -27,36 +38,32 @@ public final class ValueBlockBuilder implements ValueBlock.MemberVisitor {
     private int groupStart;
     private int nextSlot;
 
-    /**
-     * Allocates the block, for at most {@code memberCount} members in the first {@code tileCount} tiles.
-     *
-     * @param hasGaps whether any one row of those tiles can be inserted afterwards without a rewrite
-     */
-    public ValueBlockBuilder(NativeHeap heap, int memberCount, int tileCount, ValueFormat format, boolean hasGaps) {
-        this(heap, memberCount, tileCount, format, hasGaps, _ -> {});
-    }
-
+    /** Allocates the block, for at most {@code memberCount} members in the first {@code tileCount} tiles. */
     private ValueBlockBuilder(
             NativeHeap heap,
             int memberCount,
             int tileCount,
             ValueFormat format,
-            boolean hasGaps,
+            Slack slack,
             LongConsumer reserveBytes) {
-        this.hasGaps = hasGaps;
+        hasGaps = slack == Slack.GAPS;
         layout = Layout.choose(memberCount, tileCount);
         unit = Decimals.getUnit(format.scale());
         long slotCapacity = memberCount;
         int tileCapacity = tileCount;
         if (hasGaps) {
             long gapCount = memberCount / GAP_DIVISOR + (long) MIN_GAP * layout.countGroups(tileCount);
-            slotCapacity += Math.min(gapCount, (long) tileCount * Bitsets.BITS - memberCount)
-                    + memberCount / FREE_END_DIVISOR
-                    + MIN_GROUP_CAPACITY;
+            slotCapacity += Math.min(gapCount, (long) tileCount * Bitsets.BITS - memberCount);
+        }
+        if (slack != Slack.NONE) {
+            slotCapacity += memberCount / FREE_END_DIVISOR + MIN_GROUP_CAPACITY;
             tileCapacity += tileCount / SPARE_TILE_DIVISOR;
         }
         block = new ValueBlock()
                 .allocate(heap, layout, tileCapacity, Math.toIntExact(slotCapacity), format, reserveBytes);
+        if (hasGaps) {
+            block.markInsertions();
+        }
     }
 
     /**
@@ -79,7 +86,7 @@ public final class ValueBlockBuilder implements ValueBlock.MemberVisitor {
         };
         values.visitMembers(sizes);
         ValueBlockBuilder builder =
-                new ValueBlockBuilder(heap, sizes.memberCount, sizes.tileCount, sizes.format, false, reserveBytes);
+                new ValueBlockBuilder(heap, sizes.memberCount, sizes.tileCount, sizes.format, Slack.NONE, reserveBytes);
         try {
             values.visitMembers(builder);
         } catch (RuntimeException e) {
@@ -90,10 +97,12 @@ public final class ValueBlockBuilder implements ValueBlock.MemberVisitor {
         return builder.finishBlock();
     }
 
-    /** Returns a block with the content of {@code source}, whose tiles and format must fit the given ones. */
+    /** Returns a block with the content of {@code source}, whose tiles and format must fit the given ones. With {@code hasSlack}, it has room for more members. */
     public static long copyBlock(
-            NativeHeap heap, ValueBlock source, int tileCount, ValueFormat format, boolean hasGaps) {
-        ValueBlockBuilder builder = new ValueBlockBuilder(heap, source.getMemberCount(), tileCount, format, hasGaps);
+            NativeHeap heap, ValueBlock source, int tileCount, ValueFormat format, boolean hasSlack) {
+        Slack slack = !hasSlack ? Slack.NONE : source.hasInsertions() ? Slack.GAPS : Slack.FREE_END;
+        ValueBlockBuilder builder =
+                new ValueBlockBuilder(heap, source.getMemberCount(), tileCount, format, slack, _ -> {});
         if (builder.layout == source.getLayout()
                 && format.scale() == source.getScale()
                 && format.getWidth() == source.getWidth()) {

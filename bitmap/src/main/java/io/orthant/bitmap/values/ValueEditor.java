@@ -14,7 +14,8 @@ import java.util.function.IntUnaryOperator;
  *
  * <p>A new member takes a slot of the gap after or before its group, whichever is nearer. A group without a gap moves to the free end, with a larger one. The editor
  * rewrites the block if the free end is used up, a value needs another width or scale, or the block is shared. Each rewrite leaves
- * gaps in proportion to the members, so an edit takes amortized constant time.
+ * gaps in proportion to the members, so an edit takes amortized constant time. A block that has only had ascending rows
+ * has just the free end.
  */
 public final class ValueEditor {
     private static final int GROWTH_DIVISOR = 4;
@@ -140,6 +141,12 @@ public final class ValueEditor {
     private int insertRow(int row, int insertionSlot) {
         int group = row >>> block.getLayout().groupShift;
         int slot = insertionSlot;
+        if (!block.hasInsertions()) {
+            if (isAppended(group, slot)) {
+                return appendRow(row, group);
+            }
+            block.markInsertions();
+        }
         if (block.insertsDownward(group, slot)) {
             int start = block.getStart(group) - 1;
             block.copySlots(start, block, start + 1, --slot - start);
@@ -163,7 +170,31 @@ public final class ValueEditor {
         return slot;
     }
 
-    /** The last group grows where it is, so ascending rows move nothing. */
+    /** Returns whether a new member at {@code slot} could take the first slot of the free end. */
+    private boolean isAppended(int group, int slot) {
+        return slot == block.getEnd(group)
+                && (slot == block.getStart(group) || block.getLimit(group) == block.getUsedSlotCount());
+    }
+
+    /** Returns the slot of the new member, and leaves no gap after it. */
+    private int appendRow(int row, int group) {
+        int slot = block.getEnd(group);
+        if (slot < block.getLimit(group)) {
+            block.setEnd(group, slot + 1);
+        } else if (block.getUsedSlotCount() < block.getSlotCapacity()) {
+            int count = slot - block.getStart(group);
+            slot = block.getUsedSlotCount();
+            block.setGroup(group, slot - count, slot + 1, slot + 1);
+            block.setUsedSlotCount(slot + 1);
+        } else {
+            rewriteBlock(row, block.getFormat());
+            return insertRow(row, ~block.findSlot(row));
+        }
+        block.putMember(slot, row);
+        return slot;
+    }
+
+    /** The last group grows where it is. */
     private boolean tryGrowGroup(int group) {
         int start = block.getStart(group);
         int count = block.getEnd(group) - start;
@@ -181,7 +212,7 @@ public final class ValueEditor {
         return true;
     }
 
-    /** Replaces the block by an unshared one with gaps, which covers {@code row}. */
+    /** Replaces the block by an unshared one with free slots, which covers {@code row}. */
     private void rewriteBlock(int row, ValueFormat format) {
         int tileCount = Math.max(block.getTileCount(), (row >>> IdInterval.CHUNK_BITS) + 1);
         long copy = ValueBlockBuilder.copyBlock(heap, block, tileCount, format, true);

@@ -24,6 +24,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ValueBlockTest {
     private static final int TILE_COUNT = 3;
@@ -36,7 +37,7 @@ class ValueBlockTest {
     /** A block and its model. */
     private final class Tag {
         final TreeMap<Integer, Long> values = new TreeMap<>();
-        long address = new ValueBlockBuilder(heap, 0, 0, ValueFormat.EMPTY, false).finishBlock();
+        long address = ValueBlockBuilder.createBlock(heap, ValueSequence.EMPTY, _ -> {});
 
         void editRandomly(SplittableRandom random) {
             int editCount = 1 << Math.min(14, random.nextInt(18));
@@ -144,6 +145,19 @@ class ValueBlockTest {
                     .isEqualByComparingTo(BigDecimal.valueOf(units * Bitsets.BITS));
             heap.release(block.getAddress());
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {5, 100})
+    void ascendingRowsLeaveNoGaps(int rowStride) {
+        ValueEditor editor = new ValueEditor(heap);
+        editor.openBlock(new Tag().address);
+        for (int row = 0; row < ROW_COUNT; row += rowStride) {
+            editor.putValue(row, row * Decimals.ONE);
+        }
+        ValueBlock block = new ValueBlock().open(editor.finishBlock());
+
+        assertThat(block.getUsedSlotCount()).isEqualTo(Math.ceilDiv(ROW_COUNT, rowStride));
     }
 
     @Test
