@@ -18,7 +18,7 @@ final class Timings {
     void printRow(String name, Timings baseline) {
         System.out.printf(
                 Locale.ROOT,
-                "  %-22s %9.2f (%.2f to %.2f) %8.2fx%n",
+                "  %-23s %9.2f (%.2f to %.2f) %8.2fx%n",
                 name,
                 getMedian(),
                 samples.getFirst(),

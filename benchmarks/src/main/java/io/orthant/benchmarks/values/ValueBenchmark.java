@@ -99,7 +99,7 @@ public final class ValueBenchmark implements Callable<Integer> {
                         .toList());
         OrthantValues orthant = new OrthantValues(data);
         List<ValueEngine> engines = new ArrayList<>(List.of(orthant));
-        try {
+        try (MemoryRead read = new MemoryRead(userCount)) {
             if (peers.contains(Peer.ROARING)) {
                 engines.add(new RoaringValues(data));
             }
@@ -107,9 +107,9 @@ public final class ValueBenchmark implements Callable<Integer> {
                 engines.add(new DuckDbValues(data));
             }
             System.out.printf(Locale.ROOT, "%s: %.2f bytes per value%n", workload, orthant.computeBytesPerValue());
-            measureQuery("count of at least " + threshold, engines, engine -> engine.prepareCounts(threshold));
+            measureQuery("count of at least " + threshold, read, engines, engine -> engine.prepareCounts(threshold));
             if (columnCount == 1) {
-                measureQuery("sum over half of the users", engines, ValueEngine::prepareSums);
+                measureQuery("sum over half of the users", read, engines, ValueEngine::prepareSums);
             }
         } finally {
             engines.forEach(ValueEngine::close);
@@ -117,7 +117,10 @@ public final class ValueBenchmark implements Callable<Integer> {
     }
 
     private void measureQuery(
-            String label, List<ValueEngine> engines, Function<ValueEngine, Map<String, LongSupplier>> prepareQueries) {
+            String label,
+            MemoryRead read,
+            List<ValueEngine> engines,
+            Function<ValueEngine, Map<String, LongSupplier>> prepareQueries) {
         Map<String, LongSupplier> queries = new LinkedHashMap<>();
         engines.forEach(engine -> queries.putAll(new TreeMap<>(prepareQueries.apply(engine))));
         long expected = queries.values().iterator().next().getAsLong();
@@ -136,6 +139,11 @@ public final class ValueBenchmark implements Callable<Integer> {
                     timings.computeIfAbsent(query.getKey(), _ -> new Timings())
                             .addSample((double) (System.nanoTime() - startNanos) / 1e6);
                 }
+            }
+            double readMillis = read.measureMillis();
+            if (round >= 0) {
+                timings.computeIfAbsent("Reading a byte per user", _ -> new Timings())
+                        .addSample(readMillis);
             }
         }
         System.out.println("The " + label + " is " + expected + "; ms");
