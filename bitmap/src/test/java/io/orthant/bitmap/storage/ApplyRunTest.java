@@ -106,6 +106,25 @@ class ApplyRunTest {
                 .containsEntry("postal:2000", Set.of());
     }
 
+    /** One batch builds more indexes than a range keeps, and the first that it discards covers all others. */
+    @Test
+    void assignmentsOutlastTheDiscardingOfIndexes() {
+        UpdateBatch.Builder batch = new UpdateBatch.Builder().appendAssignment("p", null, IdSet.of(1));
+        Map<String, Set<Long>> expected = new TreeMap<>();
+        for (int index = 0; index < 200; index++) {
+            String prefix = "p" + index + ":";
+            batch.appendAssignment(prefix, prefix + "old", IdSet.of(1, 2))
+                    .appendAssignment(prefix, prefix + "new", IdSet.of(2));
+            expected.putAll(Map.of(prefix + "old", Set.of(1L), prefix + "new", Set.of(2L)));
+        }
+
+        store.apply(batch.build());
+
+        assertThat(readMembers(store.getVersion())).isEqualTo(expected);
+        store.close();
+        assertThat(heap.getUsedBytes()).isZero();
+    }
+
     @Test
     void anAssignmentReachesStagedCopiesAndFollowsTheirSwitch() {
         TagSet targets = TagSet.ofPrefix("country:");
