@@ -34,6 +34,7 @@ import io.orthant.server.coordinator.read.export.UserPage;
 import io.orthant.server.coordinator.read.fanout.Dispatcher;
 import io.orthant.server.coordinator.read.fanout.FanOut;
 import io.orthant.server.coordinator.read.protocol.Computation;
+import io.orthant.server.coordinator.read.protocol.CostClass;
 import io.orthant.server.coordinator.read.protocol.Job;
 import io.orthant.server.coordinator.read.protocol.JobResult;
 import io.orthant.server.coordinator.read.protocol.Operand;
@@ -65,6 +66,7 @@ import io.orthant.server.transport.Transport;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.function.Function;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
@@ -92,6 +94,20 @@ public final class QueryCoordinator {
 
     /** The same for each further node that it asks, which usually needs a new connection. */
     private static final long REMOTE_COST_NANOS = 250_000;
+
+    /** A dependent stage would wrap any other exception, and record a stack trace for it. */
+    private static final class EarlyRefusal extends CompletionException {
+        private static final long serialVersionUID = 1;
+
+        EarlyRefusal(OrthantException cause) {
+            super(cause);
+        }
+
+        @Override
+        public synchronized Throwable fillInStackTrace() {
+            return this;
+        }
+    }
 
     private final ReadContext.Services services;
     private final EventLoop loop;
@@ -161,6 +177,10 @@ public final class QueryCoordinator {
     }
 
     public CompletableFuture<CountResponse> count(String expression, ReadOptions options) {
+        if (clientQueues.isFull(options.clientId(), options.interval())
+                && CostClass.selectBySize(1, expression.length()) == CostClass.NARROW) {
+            return CompletableFuture.failedFuture(new EarlyRefusal(services.createOverloadRefusal()));
+        }
         CheckedJob job = CheckedJob.parse(new Computation.Count(expression));
         return submitJob(job, options, answer -> answer.toCountResponse(options.scope()));
     }

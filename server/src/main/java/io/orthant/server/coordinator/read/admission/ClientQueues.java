@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Keeps as many queries in progress as the cluster has lately completed for this node in a target latency, plus an
  * allowance ({@link WindowLimits}). That keeps the replicas busy and their queues short (Little's law). The excess waits here, in one queue per
- * client, and is refused if it keeps arriving. See journal/overload.md. Only the event loop may call it.
+ * client, and is refused if it keeps arriving. See journal/overload.md. Only the event loop may call it, except {@link #isFull}.
  */
 public final class ClientQueues {
     /** The mean latency to which one client can raise that of the others. */
@@ -79,9 +79,14 @@ public final class ClientQueues {
         }
     }
 
+    private record FullQueue(long clientId, long expiryNanos) {}
+
     private final EventLoop loop;
     private final FairQuota quota;
     private final Map<Key, Window> windows = new HashMap<>();
+
+    /** The last queue of the main window that refused a query, until any query of that window ends. */
+    private volatile @Nullable FullQueue fullQueue;
 
     public ClientQueues(EventLoop loop) {
         this(loop, MAX_QUERY_COUNT);
@@ -90,6 +95,18 @@ public final class ClientQueues {
     ClientQueues(EventLoop loop, int maxQueryCount) {
         this.loop = loop;
         quota = new FairQuota(maxQueryCount);
+    }
+
+    /**
+     * Returns true only if a cheap query of {@code clientId} over {@code interval} would be refused now, so that the caller can do so
+     * without the event loop. One query per {@link #POLL_NANOS} gets false, and keeps the queue overloaded. Any thread may call it.
+     */
+    public boolean isFull(long clientId, IdInterval interval) {
+        FullQueue queue = fullQueue;
+        return queue != null
+                && queue.clientId == clientId
+                && interval.equals(MAIN_KEY.interval())
+                && loop.getNanoTime() - queue.expiryNanos < 0;
     }
 
     public void submitQuery(Key key, Query query, WindowLimits limits) {
@@ -143,6 +160,7 @@ public final class ClientQueues {
             if (queue.isOverloaded(now) && queue.getQueryCount() >= getRefusalThreshold(now)) {
                 queue.lastRefusalNanos = now;
                 lastRefusalNanos = now;
+                publishFullQueue(new FullQueue(clientId, now + POLL_NANOS));
                 query.refuser().run();
                 refuseStaleQueries(queue, now);
                 return;
@@ -154,6 +172,12 @@ public final class ClientQueues {
                 queue.backlogStartNanos = now;
             }
             startQueries(now);
+        }
+
+        private void publishFullQueue(@Nullable FullQueue queue) {
+            if (key.equals(MAIN_KEY)) {
+                fullQueue = queue;
+            }
         }
 
         private void startQueries(long now) {
@@ -246,6 +270,7 @@ public final class ClientQueues {
             activeCount--;
             queue.activeCount--;
             startNanosSum -= startNanos;
+            publishFullQueue(null);
             changeQueryCount(queue, -1);
             boolean isSlow = now - startNanos >= MAX_LATENCY_NANOS || now - lastTimeoutNanos < OVERLOAD_NANOS;
             if (key.isCheap() && isSlow && now - deadlineNanos >= 0) {

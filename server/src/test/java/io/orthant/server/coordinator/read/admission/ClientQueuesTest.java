@@ -131,6 +131,44 @@ class ClientQueuesTest {
         assertThat(completedCount).isGreaterThan(800);
     }
 
+    @Test
+    void queueIsFullFromARefusalUntilAQueryEndsOrTheNextPoll() {
+        assertThat(queues.isFull(0, IdInterval.ALL)).isFalse();
+        runLoad(4_000, 1);
+        IntStream.range(0, 10).forEach(_ -> submitQuery(0, IdInterval.ALL));
+
+        assertThat(queues.isFull(0, IdInterval.ALL)).isTrue();
+        assertThat(queues.isFull(1, IdInterval.ALL)).isFalse();
+        assertThat(queues.isFull(0, UNAVAILABLE_IDS)).isFalse();
+
+        serverQueue.remove().run();
+        assertThat(queues.isFull(0, IdInterval.ALL)).isFalse();
+
+        IntStream.range(0, 10).forEach(_ -> submitQuery(0, IdInterval.ALL));
+        assertThat(queues.isFull(0, IdInterval.ALL)).isTrue();
+        simulation.runFor(Duration.ofMillis(20));
+        assertThat(queues.isFull(0, IdInterval.ALL)).isFalse();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void rootRefusesAtOnceOnlyIfAnotherHasRefusedTheClient(boolean followsRefusal) {
+        int[] startedCount = {0};
+        ClientQueues.Query query = new ClientQueues.Query(
+                loop.getNanoTime() + MILLISECONDS.toNanos(5_000),
+                () -> false,
+                _ -> startedCount[0]++,
+                () -> refusedCounts[0]++);
+
+        for (int index = 0; index < 300; index++) {
+            queues.submitQuery(
+                    new ClientQueues.Key(0, true, IdInterval.ALL), query, WindowLimits.ofRoot(2), followsRefusal);
+        }
+
+        assertThat(startedCount[0]).isEqualTo(followsRefusal ? 64 : 192);
+        assertThat(refusedCounts[0]).isEqualTo(followsRefusal ? 300 - 64 : 0);
+    }
+
     private void measureOverload(int warmUpMillis, int arrivalGapMillis) {
         runLoad(warmUpMillis, arrivalGapMillis);
         completedCount = 0;
