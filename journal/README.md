@@ -77,6 +77,7 @@ Each entry states a problem, the options that were tried with their figures, and
 - [one-scheduler](one-scheduler.md): Dividing a node's cores among kinds of work and among clients
 - [scheduling-by-cost](scheduling-by-cost.md): Classes of counts by their estimated cost
 - [overload](overload.md): Isolating one client's overload
+- [root-admission](root-admission.md): Admitting the counts of a large cluster, and the cost of a refusal
 - [update-admission](update-admission.md): Admitting updates by their delay in the queue
 - [late-is-not-dead](late-is-not-dead.md): Why a late reply must not cause more work
 - [bounded-peers](bounded-peers.md): Limiting the connections of a node

@@ -64,7 +64,7 @@ A load near that threshold alternates: in the simulator its most used replica ha
 | Homes behind aggregators | On 36 simulated nodes, the p99 beside slow nodes rose from 98 to 124 ms, and nothing else changed |
 | `-XX:MaxTenuringThreshold=1` | Young collections mostly mark and move survivors, at a threshold of 4. With 1 they took 0.75 to 0.9 cores at saturation instead of 1 to 1.9, on different starts; its effect on imports is unknown |
 | One sum per node instead of a result per range | Not built. Of 2.9 cores of the event loops on nine small nodes, 1.3 were system calls, TLS and polling, 0.4 the codec, and about 0.3 the checks and sums that it would shorten. The read rules judge each range |
-| Refusing a count before it is parsed | Not built: parsing is a tenth of the HTTP threads' time in an overload |
+| Refusing a count before it is parsed | Parsing is only a tenth of the HTTP threads' time in an overload. It was [built later](root-admission.md#the-cost-of-a-refusal), since it also saves the hops through the event loop |
 
 ## Small changes
 

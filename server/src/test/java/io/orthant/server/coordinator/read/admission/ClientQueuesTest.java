@@ -112,8 +112,7 @@ class ClientQueuesTest {
     /** The latency does not depend on the load, so a window below 230 ms of completions only lowers the rate. */
     @Test
     void overloadBehindARootKeepsAHighRateDespiteAFixedLatency() {
-        for (int millis = 0; millis < 10_000; millis++) {
-            completedCount = millis == 9_000 ? 0 : completedCount;
+        for (int queryIndex = 0; queryIndex < 5 * 4_000; queryIndex++) {
             queues.submitQuery(
                     new ClientQueues.Key(0, true, IdInterval.ALL),
                     new ClientQueues.Query(
@@ -125,10 +124,10 @@ class ClientQueuesTest {
                             }),
                             () -> refusedCounts[0]++),
                     WindowLimits.ofEntryNode(12, true));
-            simulation.runFor(Duration.ofMillis(1));
+            simulation.runFor(Duration.ofNanos(250_000));
         }
 
-        assertThat(completedCount).isGreaterThan(800);
+        assertThat(completedCount).isGreaterThan(4_500);
     }
 
     @Test
