@@ -42,11 +42,19 @@ final class UnionNode extends GroupNode {
     /** The operands that this union adds to a fused pass, unless it is first united in one block. */
     private final int streamedWidth;
 
+    /** A field, so that a scan reads no array of operands, which other plans have evicted from the CPU caches. */
+    private final boolean maySkipVectors;
+
+    /** Whether the lists of a span are too long to be loaded at once. */
+    private final boolean hasBatches;
+
     UnionNode(Pass pass, Operand[] operands, int count, Node[] subterms) {
         super(pass, operands, count, subterms);
         streamedWidth = !needsBlock()
                 ? bitsets.length
                 : bitsets.length < MIN_UNITED_BITSETS ? bitsets.length + 1 : Integer.MAX_VALUE;
+        maySkipVectors = bitsets.length > BitsetUnion.WIDE_STREAMS && pass.planCount <= MAX_SKIPPING_PLANS;
+        hasBatches = valueCount * pass.spanTiles > (long) MAX_UNBATCHED_VALUES * pass.getTileCount();
     }
 
     static UnionNode of(Pass pass, Operand bitset) {
@@ -115,7 +123,7 @@ final class UnionNode extends GroupNode {
 
     @Override
     void requestOwnSpan(int fromTile, int toTile) {
-        if (hasBatches()) {
+        if (hasBatches) {
             table.requestRuns(workspace.prefetcher, fromTile, toTile);
         } else {
             super.requestOwnSpan(fromTile, toTile);
@@ -219,9 +227,7 @@ final class UnionNode extends GroupNode {
 
     /** Returns whether {@link BitsetUnion#writeCandidates} pays, if the candidates are the share {@code selectivity} of the rows. */
     private boolean skipsVectors(double selectivity) {
-        return bitsets.length > BitsetUnion.WIDE_STREAMS
-                && pass.planCount <= MAX_SKIPPING_PLANS
-                && selectivity <= MAX_SKIPPING_SELECTIVITY;
+        return maySkipVectors && selectivity <= MAX_SKIPPING_SELECTIVITY;
     }
 
     /** Returns the first tile after {@code fromTile} at which a bitset ends, or at most {@code toTile}. */
@@ -276,7 +282,7 @@ final class UnionNode extends GroupNode {
                 : null;
         int fromList = 0;
         do {
-            int toList = hasBatches() ? loadBatch(fromList, fromTile, toTile) : table.listCount;
+            int toList = hasBatches ? loadBatch(fromList, fromTile, toTile) : table.listCount;
             // Backwards, since the end of the block was written last and is still in the L1 cache.
             for (int tile = toTile - 1; tile >= fromTile; tile--) {
                 long bitset = block + (long) (tile - fromTile) * Bitsets.BYTES;
@@ -292,11 +298,6 @@ final class UnionNode extends GroupNode {
         }
         workspace.cost += spanValueCount * Costs.VALUE + tileCount * Costs.SCRATCH_TILE;
         workspace.scratch.releaseTo(position);
-    }
-
-    /** Returns whether the lists of a span are too long to be loaded at once. */
-    private boolean hasBatches() {
-        return valueCount * pass.spanTiles > (long) MAX_UNBATCHED_VALUES * pass.getTileCount();
     }
 
     /** Loads the span of the lists from {@code fromList} on until they have {@link #BATCH_VALUES}, and returns the next list. */
