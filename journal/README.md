@@ -172,6 +172,7 @@ Each entry states a problem, the options that were tried with their figures, and
 ## Measurements
 
 - [thousand-nodes](thousand-nodes.md): 1,000 real nodes
+- [analyst-cold-start](analyst-cold-start.md): Why the analyst workload fails for its first 20 s, and what its steady state costs
 - [twelve-machines](twelve-machines.md): The analyst workload and the update rate on 12 machines
 - [where-the-time-goes](where-the-time-goes.md): The latency of a count on 200 machines
 - [reproducing-the-collapse](reproducing-the-collapse.md): Reproducing a large cluster's overload on one machine

@@ -56,7 +56,32 @@ replica, where the write workers took 15 s. Three changes followed. They were me
 A later profile of a node had 35% of its samples in checkpoints, 15% in the filter for known users, 14% in staging and 6% in switches.
 
 The command took 1.2 to 1.3 µs of CPU per pair on a busy machine: about a quarter each for parsing, grouping by tag and uniting sets. It first wrote its last runs one after another, which took 15 s.
-Twelve times the pairs would need about 1,600 CPU seconds. The 20 billion pairs of a billion users would need about 30 cores for 15 minutes, or several commands with disjoint prefixes. Neither was run.
+The 20 billion pairs of a billion users would need about 30 cores for 15 minutes, or several commands with disjoint prefixes. That was not run.
+
+## At full size
+
+`analyst-local` on 32 vCPUs of a Zen 3, at 3,000 counts/s, which alone take 19 to 20 of the nodes' 24 cores. The prefix was empty, a timeout ended the command, and no answer was checked. One run each:
+
+| | Commit 16f20ec9, all 32 files | With the attempt below, 8 files |
+|---|---|---|
+| Reading and sorting | About 180 s, and 1,400 CPU seconds in all | About 60 s |
+| Pairs replaced per second | 2.0 million | 1.5 million |
+| Failed counts per 10 s meanwhile | Up to 61%, mostly 37 to 55% | 15 to 61% |
+| Cores of the count workers: the busiest node; the others | 7.0 to 7.4; 2.2 to 3.0 | 6.2 to 7.1; 2.2 to 4.4 |
+| Those before the parts | 4.6 to 5.4 | 4.9 to 5.8 |
+| Ranges asked again, per second | 350 to 450 | 450 to 860 |
+| Cores of the collectors, of about 1.1 before | 2.2 to 3.1 | 2.2 to 3.8 |
+
+At the first rate, the whole would take about 14 minutes. One part was sent again after 120 s without progress; the cause was not found.
+
+**The followers' work moves to the leader.** A follower declines a range while it [applies a bulk entry](bugs/retried-count-awaits-apply-backlog.md) there, and the coordinator then avoids the whole node for 500 ms, which is
+[meant for a node that is catching up](warm-start.md#a-rolling-restart). In the simulator, one blocked write task per node put all 31 ranges on the leader. I took the busiest node for the leader from that; the runs did not list the leaders.
+
+**An attempt, not committed.** A coordinator avoided a node only if that had declined at least half of a frame's ranges. That kept the simulator's ranges at their homes, but gained nothing at full size.
+I had assumed that few ranges apply an entry at a time. Each part has entries for all ranges, so a follower probably declines many at once; that was not measured.
+The second run also gave the command a niceness of 19. Counts still failed while it read its input.
+
+**Not tried:** a follower that waits for a short bulk entry instead of declining. By the write workers' CPU time, a range's share of a part takes about 30 ms, which is less than a second round on a replica without stored sets.
 
 ## Not built
 

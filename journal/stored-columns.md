@@ -50,6 +50,26 @@ No count repeats here. In passes of 10 narrow counts, columns gained nothing: th
 
 A cold node's first 1,800 counts cost 1.4 times as much as later ones, with compiled code. Building more than four sets per pass, columns first, took 4 to 9% off the first 3,000.
 
+## Without AVX-512
+
+On a Zen 3, `BitCodes` took 27% of the workers' time for new counts at full size, and 7 to 9% on a Zen 5. With AVX2, four codes need 48 operations per 32 bytes, and their 24 constants do not fit 16 registers.
+
+The variants below answered the same counts in turn, in one JVM, each with its own sets and a budget of 15%, and had to agree. Twenty threads shared 21 ranges of 42 million users on an idle Zen 3 with 32 vCPUs; passes had 16 counts.
+The *new loops* go through the digits for four or eight vectors at a time, and branch on the code's bits instead of holding constants.
+
+| CPU milliseconds per count | Counts 1 to 960 | Counts 2,881 to 3,840 |
+|---|---|---|
+| Before | 13.7 | 10.4 |
+| New loops | 12.9 | 9.5 |
+| And a cost of 400 ns per listed code and tile | 12.8 | 9.2 |
+| And instead no column for listed codes | 12.4 | 9.0 |
+| And twice the cost for an interval | 12.2 | 8.75 |
+| No column in any scan | 13.7 | 8.7, with a quarter more memory |
+
+**Only the costs changed** (b2cff037): without AVX-512, twice as much for an interval and four times for listed codes. The new loop for intervals was 1.9 times as fast in the L2 cache, but only 1.15 times in a pass, and slower with AVX-512, so it was not kept.
+The commit's "a sixth" includes that loop, which is about 1% of the time. Switched in a running cluster, for one window of 10 to 12 s each, the workers took 15.2 cores instead of 17.2 at 3,000 counts/s, and 14.7 instead of 15.4 at 1,000 new ones.
+Windows with equal settings differed by up to 1.5 cores. With AVX-512 the higher costs gave 0.99 to 1.05 times the time, so it keeps the lower ones.
+
 ## No gain
 
 | Attempt | Result |
