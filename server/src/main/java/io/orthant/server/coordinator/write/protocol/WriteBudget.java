@@ -48,11 +48,25 @@ public final class WriteBudget {
     public boolean tryReserve(long charge) {
         MemoryPool pool = selectPool(charge);
         pool.addBytes(charge);
-        if (charge == 0 || pool.getUsedBytes() - charge <= pool.getMaxBytes() / 8 || !pool.isOverLimit()) {
+        if (charge == 0 || isLoadLow(pool, pool.getUsedBytes() - charge) || !pool.isOverLimit()) {
             return true;
         }
         release(charge);
         return false;
+    }
+
+    /** Returns whether the small requests are so few that another is admitted whatever its size. */
+    public boolean isLoadLow() {
+        return isLoadLow(smallPool, smallPool.getUsedBytes());
+    }
+
+    private static boolean isLoadLow(MemoryPool pool, long usedBytes) {
+        return usedBytes <= pool.getMaxBytes() / 8;
+    }
+
+    /** Reserves {@code charge} regardless of the limit. */
+    public void reserve(long charge) {
+        selectPool(charge).addBytes(charge);
     }
 
     public void release(long charge) {

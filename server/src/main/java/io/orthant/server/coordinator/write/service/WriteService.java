@@ -129,11 +129,13 @@ public final class WriteService {
     }
 
     private void startProposals(List<Proposal> proposals, FrameReplies replies) {
+        // As for a request at its entry node. Otherwise parts that exceed the limit together take one round trip each.
+        boolean admitsAllParts = budget.isLoadLow();
         for (Proposal proposal : proposals) {
             if (proposal.relay() == null) {
                 proposeWrite(proposal.attemptId(), proposal.write(), replies);
             } else {
-                relayWrite(proposal.attemptId(), proposal.write(), proposal.relay(), replies);
+                relayWrite(proposal.attemptId(), proposal.write(), proposal.relay(), admitsAllParts, replies);
             }
         }
     }
@@ -210,10 +212,12 @@ public final class WriteService {
         }
     }
 
-    private void relayWrite(long attemptId, Write write, Relay relay, FrameReplies replies) {
+    private void relayWrite(long attemptId, Write write, Relay relay, boolean isAdmitted, FrameReplies replies) {
         Trace trace = new Trace(replies.arrivalNanos);
         long charge = WriteBudget.computeRelayCharge(write.operation());
-        if (!budget.tryReserve(charge)) {
+        if (isAdmitted) {
+            budget.reserve(charge);
+        } else if (!budget.tryReserve(charge)) {
             replies.addReply(
                     new RelayReply(attemptId, WriteResult.ofRejection(write.interval(), WriteResult.Cause.BUSY)),
                     false,
