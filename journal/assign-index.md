@@ -30,3 +30,15 @@ while the counts on that range wait.
 
 The adds in this table also maintain the index. Against the stream's 583 ns for an add without one, the ratios are 1.5 and 2.7.
 The first version of the benchmark left its adds in place, so later assignments removed their users from more and more tags.
+
+## Overlapping the misses
+
+An assignment to one of 50 tags still took up to 3.4 adds, since each waited for its row of the index. A batch now queues 64 assignments and loads their rows together. It flushes the queue before any other
+update under an indexed prefix, and before it discards an index. A queue across batches would have to survive the expiry of indexes, and was dropped.
+
+| `benchmarks/values --workloads UPDATES`, in adds; three seeds | 2 tags | 50 | 1,000 | 30,000 |
+|---|---|---|---|---|
+| Before | 2.3, 2.2, 2.0 | 2.8, 2.8, 2.7 | 2.1, 1.9, 1.9 | 2.1, 2.1, 2.0 |
+| After | 2.1, 1.7, 2.7 | 2.0, 2.1, 2.0 | 1.7, 1.6, 1.7 | 1.8, 1.8, 1.7 |
+
+One earlier run of the new code took 3.2 adds for two tags; six others took 1.7 to 2.7.

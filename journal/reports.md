@@ -20,10 +20,17 @@ The goal for 50 by 70 cells is 30 narrow counts. `benchmarks/values --workloads 
 |---|---|---|---|
 | One intersection of bitsets per cell and tile | 408 | 3.0 | 135 |
 | An array with each row's label in one dimension, filled and read word by word; under a profiler | 286 | 3.2 | 89 |
-| **The same, with the kernel that skips empty words** | 119 | 2.2 | 54 |
+| The same, with the kernel that skips empty words | 119 | 2.2 | 54 |
+| Filtering the lists of the largest dimension directly; three seeds on a later day | 153, 106, 132 | 2.9, 2.1, 2.8 | 52, 51, 48 |
+| Prefetching each label's bitset | 113 | 2.8 | 40 |
+| Instead of expanding a label, a running union that flips one digit of a Gray code; then 16-bit codes from the digits | 103 | 2.5 | 41 |
+| 8-bit codes, and whole spans | 86 to 90 | 2.3 to 2.7 | 34 to 38 |
+| **Eight labels per loop, and counts by code that are added to the cells once**; the same three seeds | 40, 89, 63 | 1.5, 3.5, 2.2 | 28, 25, 28 |
 
-**The goal is missed.** Each of the 120 labels is still expanded to a bitset, and then back to rows. Reading the lists of plain tags directly would avoid both, and was not built.
-The array applies only where no row has two labels, and only if the row count makes it cheaper; other tiles and all sums intersect bitsets.
+The crosstab reads 307 MB, 11 times as much as the count. Expanding a label took 2.7 µs per tile, mostly in cache misses behind mispredicted branches. A loop without branches still took 1.7 µs, since
+13 instructions per cache line let few misses overlap; eight labels share most of those. Prefetching then gained nothing. What remains is 28% for reading the labels, 42% for loading and filtering the lists, and 14% for codes and counts.
+
+The array applies only where no row has two labels, and only if the row count makes it cheaper; other spans and all sums intersect bitsets.
 
 ## One user
 

@@ -39,15 +39,68 @@ Nanoseconds for a tile of 65,536 rows that is in the cache; the minimum of a thr
 | Spreading the bits of wider values | 2,540 | 1,710, with the address mask outside the loop |
 | Only reading such a tile from memory | | 2,800 to 7,800 |
 
-So a scan of dense bytes is bound by memory, at 1.6 to 4 ms for 2^25 users. **The goal is missed there, and this layout cannot meet it:** ages take 1.23 bytes per user, and seven slices take at most 0.88.
-Slices for dense tags would be a second mechanism, which would at best equal the peer's. They were not built.
-
 Each width has its own copy of a kernel, since the JIT compiler emits vector instructions only for a constant species.
 
 `SUM` adds each tag's tile into one array of sums, of 4, 8 or 16 bytes per row as the tags' bounds require. A tile of 20% takes 5,200 to 7,500 ns. Only 4-byte sums use vectors.
 The prototype's saturating bytes were 3 times as fast as its 4-byte sums, but fit only small values that are not negative. The goal is met without them.
 
 Warming up the kernels adds 1.2 to 1.6 s to a start of 4.3 s on two cores. With the totals and the 8-byte kernels it added about 3 s to 9.5 s, so those compile at their first use.
+
+## The limit of a scan
+
+The goal was still missed for ages and for the sum of amounts. These runs used two reserved cores of a busy Zen 5. One build's times varied by a factor of 2 within minutes,
+so most variants ran in turn in one JVM.
+
+One core reads 9 to 28 GB/s from memory there, and the peer is bound by that too. **So half of its time means about half of its bytes.** In C, 2 to 16 interleaved streams were no faster than one.
+
+| MB read for 2^25 users | Orthant | RoaringBitmap, at most | Best ratio at equal bandwidth | Measured, three seeds |
+|---|---|---|---|---|
+| Comparison of ages | 40: values 32, members 4, known users 4 | 29: seven slices | 0.7 | 0.68, 0.73, 0.68 |
+| Sum of ages | 40, with the audience for the known users | 34 | 0.85 | 0.92, 0.91, 1.01 |
+| Comparison of amounts | 36 | 80: 19 slices | 2.2 | 1.65, 2.05, 2.32 |
+| Sum of amounts | 36 | 84 | 2.3 | 2.75, 2.78, 2.85 |
+
+**No practical layout meets the goal for the sum of ages.** They have an entropy of 5.8 bits per user, so an ideal code and the audience take 28.5 MB. A plain read of 33.6 MB took 0.55 to 0.58 of the peer's time,
+which leaves at most 6% of the allowed time for decoding.
+
+The comparison could be met by a range-encoded index of two digits: 16 bitsets, of which a bound reads three. Ages would take 3.2 bytes instead of 1.2, a band would still read six bitsets
+against nine, and a put would change about six more cache lines. It was not built, so these are estimates.
+
+| Change, by itself | Before | After | |
+|---|---|---|---|
+| One pass over members and values for all widths, not only bytes: sum of amounts, against the peer | 1.60 | 2.88 | Kept. It replaces the moving of bits between rows and slots |
+| ... their comparison | 1.81 | 2.08 | Within the noise |
+| No gaps until a row arrives out of order: bytes per amount | 5.48 | 4.99 | Kept for the memory. The time did not change measurably |
+| A loop of its own for the lists of a `SUM`, relative time | 1.25 | 1 | Kept |
+| Values of three bytes (71ed5359): bytes per amount | 5.48 | 4.30 | Removed by 9ca83edf. Widening them made a comparison 14 to 42% slower, and twice as slow with AVX2 |
+| Prefetching a tile before its scan, relative time | 1 | 1.14 to 1.70 | The processor's prefetcher overlaps with the kernel, and loads in Java cannot |
+| Two vectors per step, so that most words take one; four; a loop per group | 1 | 0.92 to 1.04; 1.03 to 1.21; 0.98 to 1.06 | Not kept |
+| Bounding a lone comparison by its tag instead of the known users | 1 | 0.94 to 1.00 | Not kept: sparse tags would then be probed row by row |
+
+From the cache, a comparison of amounts takes about 3 µs per tile, at 35 instructions per word of members; from memory, 5 to 10. I expected fewer bytes to give a proportional gain, and twice they gave none.
+
+## The cost of a put
+
+The benchmark had two densities. With six, a put into half-full groups of 4-byte values took 3.9 to 4.5 adds: it moved 1 KB, at about 17 ns per cache line.
+
+| Change, by itself | Before | After |
+|---|---|---|
+| An insertion moves the shorter side, into the gap before or after its group: 50% with 4 bytes, ns | 610, 647 | 542, 585 |
+| ... lists of 1% | 813, 834 | 657, 754 |
+| A rank counts from the nearer end of its group, and so reads one line of members: 50% with 4 bytes | 697, 603 | 621, 535 |
+| ... 95% with 1 byte | 451, 478 | 331, 458 |
+| Prefetching one slot for an existing member, instead of all later ones | Within the noise | |
+| Huge pages for blocks above 4 MiB, whose regions had no advice | Within the noise | |
+
+**Between densities of 1/64 and 1/32 the goal is missed on purpose.** Commit 67730dda makes those tags bitsets, as plain ones are, and d958462c removes that.
+
+| Tags of 2% with 2-byte values | List | Bitset |
+|---|---|---|
+| Put, in adds | 4.8 to 7.6 | 2.7 |
+| Bytes per value | 4.6 | 10.1 |
+| `SUM` over 30 days of 2^23 users, ms | 11 to 14 | 28 to 35, also with a kernel that lists the members first |
+
+A day's 670,000 puts of such a tag over 2^25 users cost three replicas about 1 s more as a list, and one `SUM` over 30 days saves 70 ms. So lists win from about 15 queries a day on.
 
 ## Files and batches
 
