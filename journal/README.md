@@ -43,6 +43,7 @@ Each entry states a problem, the options that were tried with their figures, and
 - [flat-scans](flat-scans.md): The scan loops, and the hardware's limit
 - [shared-passes](shared-passes.md): Evaluating many counts in one pass over a range
 - [pass-costs](pass-costs.md): The CPU time inside a pass
+- [skipping-rows](skipping-rows.md): Skipping the decided rows of a union, and what else a scan could save
 - [stored-sets](stored-sets.md): Stored unions and thresholds
 - [stored-columns](stored-columns.md): Stored columns of attributes
 - [change-logs](change-logs.md): Repeated counts that probe fewer tags
