@@ -76,7 +76,8 @@ In the analyst mix, 73% of the listed values are in lists of at least 256 per ti
 | A Bloom filter of 4,096 bits in registers, which passes twice as many values | 0.25 | 0.15 | 0.14 |
 
 Compressing 16-bit lanes needs AVX-512 VBMI2, which Java cannot detect without reading `/proc/cpuinfo` (89e3ffde). The kernel therefore compresses two halves of 32-bit lanes, and is about a fifth slower than the bold rows.
-The ratios of whole counts above predate that. The planner's choices and the estimated costs are the same on every processor, so a simulation stays reproducible. Processors without AVX-512 were not timed.
+The ratios of whole counts above predate that. This change keeps the planner's choices and the estimated costs the same on every processor. Processors without AVX-512 were not timed.
+A [later one](stored-columns.md#without-avx-512) made the cost of a column depend on the vector width, so a simulation that builds columns may differ between the two kinds of processor; `-XX:UseAVX=2` selects the narrow one.
 
 ### Compilation
 
