@@ -8,7 +8,7 @@ The smallest cluster that holds 1,000 JVMs and the data is the `wide` profile: 2
 
 The question of the second run, written before it: with the fixes below, do the connections stay bounded at a sudden start, and what does the cluster then carry?
 
-[docs/scale.md](../docs/scale.md#1000-nodes) has the second run's table. The runs took 119 and 101 core-hours, on different machines. **The cluster no longer collapses, and misses its goals.**
+[docs/scale.md](../docs/scale.md#1000-nodes) has the table of [the third run](#the-third-run). The first two took 119 and 101 core-hours, on different machines. **The cluster no longer collapses, and misses its goals.**
 
 ## The first run
 
@@ -57,7 +57,23 @@ They were measured only together, and with the change of the compiler's options.
 The restart was not better: a fifth of the counts still failed after 30 s, while C2 took 70 cores. I could not tell whether a hub was declared down, since my copy of the controller's log was cut off.
 So the pacing of connections is unconfirmed.
 
-## What remains
+## The second run
+
+Commit a21e017d. It was founded in 95 s and loaded in 175 s. Of the first three rows, 500 answers and the final tag sizes were checked, and none was wrong. Latencies are p50 / p99 in ms.
+
+| Offered, with 500,000 updates/s unless noted | Counts/s | Count latency | Updates/s | Update latency | Median connections | Cores of 320 |
+|---|---|---|---|---|---|---|
+| 1,000 counts/s, the first 120 s after the load | 433 | Failed | 316,000 | Failed for 70 s; 462 / 1,933 in the last 10 s | 262 | 200 |
+| 200 counts/s | All | 164 / 738; 87 / 189 in the last 5 s | All | 322 / 1,134 | 58 | 130 |
+| 1,000 counts/s | 627 | Failed | All | 367 / 814 | 57 | 179 |
+| The same from new clients, with 3,000 instead of 300 counts in flight | 260 | Failed | 94,000 | Failed | 110 | 243 |
+| 5,000 counts/s | 610 | Failed, mostly with 429 | 447,000 | 719 / 1,920 | 116 | 201 |
+| 300 counts/s and 2.5 million updates/s | All | 233 / 587 | 1.5 million | 2,551 / 13,303 | 117 | 153 |
+| 300 counts/s | All | 185 / 397 | All | 463 / 1,694 | 115 | 129 |
+| The same for 50 s, with a zone cut off for 15 s | 290 | 4% failed | 364,000 | 15% failed | 122 | |
+| 100 counts/s and 100,000 updates/s, the first 30 s after a restart of all nodes | | 20% failed | | Failed | | |
+
+## What remained after it
 
 - **Counts need admission at the roots.** With 3,000 in flight from new clients, the replicas evaluated about 3 million counts and ranges per second, five times what the answers needed, and the mean count spent 1.7 s in
   a worker's queue. Updates fell to a fifth. Even with 300 in flight, a quarter of the evaluations are duplicates.
@@ -113,3 +129,24 @@ until the controller had declared the relays down. Now the arbiter pings the rel
 
 Its question, written before it: with open connections, reports of silent relays and the admission of counts at the roots, do 1,000 nodes pass a sudden start, an overload, the loss of a zone and a restart of all?
 The simulator's costs have been wrong once, and one machine cannot hold 1,000 processes.
+
+**The answer is no.** The run took 112 core-hours. Its machines needed 1.4 to 1.5 times as long as the second run's to found the cluster and to load it, and it had 3,000 counts in flight from the start. So only large differences say anything.
+
+| | Second run | Third run |
+|---|---|---|
+| The median node's most connections at the sudden start | 262 | 125 |
+| Updates fail after the sudden start | For 70 s | For about 80 s, 97% of them with 429 |
+| Saturated counts/s | 610 to 630 | 470 to 490 |
+| 1,000 counts/s with 3,000 in flight: counts/s, updates/s | 260, 94,000 | 473, all; but not from new clients |
+| Failed updates and counts in the measurement with a zone's cut | 15% and 4% of 50 s | 1.5% and 20% of 70 s |
+| Failed counts after the restart | 20% of 30 s | 5% of 40 s |
+
+- **The handshakes were not the only cause of the failing start,** although the simulator had suggested it. The optimizing compiler took 40 to 62 cores throughout the first 90 s, the event loops 72, and all 2,000 warm-ups were abandoned.
+  The controller declared nodes down 105 times about 20 s into it.
+- **The zone's loss is now worse for counts.** 96% of their failures were 429. I guess that two zones could not carry 300 counts/s, which is two thirds of what three carry, and that the returning nodes' catch-up prolonged it.
+  The controller declared the zone down only after 14 s.
+- **The connections have a new peak:** a median of 236 after the founding, and 272 after the restart, from samples every 3 s. The second run has no such samples. The controller declared nodes down 645 and 1,233 times in those phases.
+  I suspect `ConnectionKeeper`, which follows each change of the eligible delegates while the old connections stay for two minutes. It could close them, or wait for a stable member list; neither was tried.
+- No event loop took over 0.4 cores for 18 s, and no machine was fully busy while counts were saturated. What limits them was not found.
+
+Since the question does not hold, `full` and the 990 machines did not run.

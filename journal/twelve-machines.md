@@ -8,7 +8,35 @@
 On one machine, three nodes hold every range, so no count or update crosses replica groups, and the load generator takes the nodes' cores.
 Both profiles are defined on 12 machines of 8 cores and 32 GiB. Six further machines generate the data and the load.
 
-[docs/scale.md](../docs/scale.md) has the tables. Both answers are no. Each figure is one run of commit 4a587ed6, and the machines took 78 core-hours.
+Both answers were no. Each figure is one run of commit 4a587ed6, and the machines took 78 core-hours. [docs/scale.md](../docs/scale.md) has the tables of [the second run](#the-second-run).
+
+## The first run
+
+Latencies are p50 / p99 in ms. Of `compact`, 500 answers and the final tag sizes were checked, and none was wrong. The analyst workload's answers were not checked.
+
+| Offered counts/s | Offered updates/s | Counts/s | Count latency | Updates/s | Update latency | Cores of 96 |
+|---|---|---|---|---|---|---|
+| 1,000, right after the load | 500,000 | All | 134 / 416 | All | 124 / 376 | 58 |
+| 100 | 3 million | All | 134 / 363 | All | 203 / 884 | 43 |
+| 100 | 6 million | All | 324 / 716 | 5.3 million | 700 / 6,351 | 59 |
+| 100 | 10 million | All | 249 / 622 | 5.2 million | Failed | 57 |
+| 100 | 500,000 | All | 37 / 107 | All | 46 / 149 | 20 |
+| 3,000 | 500,000 | 1,365 | Failed, with 429 | All | 125 / 276 | 72 |
+
+| Offered counts/s, with 80% repeats unless noted | Counts/s | Count latency | Update latency | Cores of 96 |
+|---|---|---|---|---|
+| *With 750,000 updates/s, all acknowledged* | | | | |
+| 3,000, right after the load | 799; 1,170 in the last 10 s | Failed, with 429 | 151 / 1,028 | 70 |
+| 1,000, all new | 948 | 786 / 5,120; 0.7% failed | 185 / 451 | 84 |
+| 1,800 | 1,312 | Failed, with 429 | 215 / 467 | 73 |
+| *600, with 450,000 updates/s: the worst 10 s of each event. No request failed* | | | | 42 |
+| Steady | All | 37 / 108 | 73 / 163 | |
+| A node's pause of 2 s | All | 43 / 127 | 77 / 1,495 | |
+| A node is cut off for 6 s | All | 43 / 155 | 84 / 1,355 | |
+| A disk is limited to 40 operations/s for 8 s | All | 38 / 100 | 74 / 157 | |
+| A zone is cut off for 12 s | All | 48 / 212 | 107 / 1,211 | |
+| That zone returns | All | 55 / 808 | 102 / 374 | |
+| A node is killed, and is ready 81 s after its start | All | 63 / 171 | 117 / 1,223 | |
 
 ## The machines
 
@@ -57,3 +85,23 @@ Its questions, written before it:
 
 1. Has `compact` regressed? The release and this version run on the same machines, with the same heaps and TLS.
 2. With the changes to roots and to the cost of counts, what do `compact` and `analyst-quarter` carry, also through faults?
+
+It ran commit 49c1b50b, with four machines for the load, and took 68 core-hours. The hosts withheld at most 4 of the 96 cores in any minute.
+
+**`compact` has not regressed.** At 3,000 offered counts/s this version answered 2,225 and the release 1,232. At 2,000 both took 79 to 80 cores. The versions ran once each, not alternately. [The admission at the roots](root-admission.md) came between the two runs,
+so whether 4a587ed6 had regressed stays unknown. The earlier 3,082 counts/s had other machines and 8 GiB heaps. With 2 GiB the release collapsed at 3 million updates/s, and I ended its run without the observations for a check.
+
+| Cores by thread | Evaluation | Apply | Event loops | Collector | Checkpoints |
+|---|---|---|---|---|---|
+| Saturated counts | 71.6 | 2.6 | 4.0 | 4.4 | 0.8 |
+| 3 million updates/s | 5.9 | 9.6 | 6.2 | 2.7 | 3.1 |
+| Saturated updates, at 5.5 million | 5.2 | 17.1 | 8.6 | 11.1 | 5.0 |
+| The analyst workload's overload, at 1,732 counts/s | 54.6 | 3.0 | 4.5 | 5.3 | 0.9 |
+
+Reference counts are now limited by evaluation, at 31 ms each. The limit of updates is unchanged and was not profiled.
+
+**The analyst overload converges slowly.** Its goodput rose from about 470 to 2,070 counts/s in 90 s, with a quarter of the cores idle. No measurement was long enough to show where it ends.
+A killed node cost more than a cut one: the worst p99 came 5 to 15 s after its restart. That was not analysed.
+
+The first load left up to 2.5 GB in a node's deleted, open files, and at least 11 of 24 GB free. It was not repeated, so [the limits on a lagging node's disk space](bugs/lagging-node-fills-disks.md) are unconfirmed at this size.
+The nightly refresh did not run: its input has 5 billion rows of CSV, and a machine has 24 GB of disk.
