@@ -122,3 +122,24 @@ The table gives the median cores in async-profiler's samples.
   leaves out all computing, and eight busy cores get only 54 to 71 GB/s together.
 - **Saturated evaluation** is about 50% loops over bitsets, 16% setting the bits of sparse tags, and 10% loading those tags.
 - **An update** takes 0.85 µs per pair and replica. The roofline is 0.14 µs, from a prototype that edits tags without resolving names or logging edits.
+
+## An earlier comparison with the release
+
+The command is that of [the current table](../docs/performance.md#counts-and-updates), on another machine with more stolen time.
+
+| Three alternating runs on an AMD EPYC | Release 0.3.0 | Commit 7408db19 |
+|---|---|---|
+| First load, s | 68, 56, 56 | 61, 61, 57 |
+| Count p99 in the first 10 s after that load | 812, 446, 530 | 339, 498, 268 |
+| Update p99 in those 10 s | 727, 436, 497 | 302, 434, 246 |
+| Count p99 in the second 10 s | 123, 100, 106 | 140, 50, 26 |
+| Count p50 in the 15 s at 1,000/s | 19, 17, 16 | 13, 10, 9 |
+| Count p99 | 138, 121, 91 | **65**, 27, **23** |
+| Update p99 | 195, 155, 108 | 65, 53, 50 |
+| Cores used by the nodes | 20.7, 19.3, 18.5 | 17.8, 16.5, 15.6 |
+| Cores for updates alone | 4.5, 5.0, 4.5 | **2.5, 2.5, 2.5** |
+| Counts/s answered of 5,000, first 6 s | 1,794, 2,031, 2,071 | 1,980, 2,215, 2,406 |
+| Second 6 s | 1,978, 2,173, 2,168 | **2,075, 2,413, 2,849** |
+| Time that the vCPUs waited for the host, s | 111, 37, 38 | 134, 186, 11 |
+
+The p99 of 65 ms in the first run did not recur in three runs of b922f599 on a quieter host, which had 28 to 29 ms. Stolen time is the likely cause, but the third run of 7408db19, with the least of it, was also faster than any of b922f599.
