@@ -168,3 +168,21 @@ Ten threads on a busy machine ran 11 to 13 seeds per second.
 | Completed moves | 50,023 |
 | Files sent in snapshots | 613,151 |
 | Partial appends | 68,202 |
+
+### With the scripted rounds
+
+At commit b922f599, **19,999 of the seeds 1,000,001 to 1,020,000 pass, and seed 1014666 fails `LIVENESS`.** No seed lost a write that it had to keep, or gave a wrong answer.
+In the failed one, a [delayed acknowledgement](bugs/promotion-during-a-stop.md#a-delayed-acknowledgement) left ranges waiting for a dead node after an orderly reboot. That is fixed since, and the seed passes.
+Of eight runs of `testkit/simulate --seeds 2500 --threads 12`, seven took 238 to 273 s, and one took 598 s, for a reason that was not examined.
+
+| In the passed runs | Count |
+|---|---|
+| Simulated hours; injected faults | 255; 271,974 |
+| Acknowledged writes; checked queries | 1,841,804; 2,480,389 |
+| Clones; rollbacks, apart from those before a scripted recovery | 10,872; 3,255 |
+| Empty disks; empty machines beside their predecessors | 2,568; 10,203 |
+| Each scripted round | 624 to 646 |
+| Recoveries that must lose nothing; that may lose writes | 5,932; 7,697 |
+| Interrupted recovery commands | 4,524 |
+| Completed moves; ranges at the end, from one per run | 38,730; 142,584 |
+| Files sent in snapshots; partial appends | 599,864; 71,627 |
