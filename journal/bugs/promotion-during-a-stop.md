@@ -21,3 +21,10 @@ no use, since it cannot commit without the reporter. `OrderlyStopScenarioTest.de
 With another schedule, the same seed left six ranges waiting. n3 had been stopped in order, had restarted, and had then crashed. A frame of its first process arrived last, so n2 took that process
 for the current one. That had announced its stop, and a node that is only restarting is not demoted. A peer's current process is now that of its highest log position.
 `delayedFrameOfAStoppedProcessDoesNotHideAFurtherCrash` fails without that.
+
+## A delayed acknowledgement
+
+Seed 1014666 at commit b922f599 showed a third way. A slow node acknowledged a stop notice after its sender had restarted. The new process kept that as an answer, and at its own stop, beside that node
+now dead, demoted nobody. A process now ignores acknowledgements before its own stop. `acknowledgementOfAnEarlierStopIsNoAnswerToTheNext` fails without that.
+
+One that is late enough to arrive during the next stop still counts, which needs two stops of a node within one message's delay. Closing that needs the run ID in the acknowledgement.

@@ -8,6 +8,7 @@ import io.orthant.server.placement.cluster.PlacementMessages.MoveDirective;
 import io.orthant.server.replica.ReplicaLogs;
 import io.orthant.server.replica.protocol.ReplicaMessages.RaftFrame;
 import io.orthant.server.replica.protocol.ReplicaMessages.SnapshotOffer;
+import io.orthant.server.replica.protocol.ReplicaMessages.StopAcknowledgement;
 import io.orthant.server.replica.protocol.ReplicaMessages.StopNotice;
 import io.orthant.server.simulated.SimulatedNetwork.Interceptor;
 import java.time.Duration;
@@ -204,6 +205,29 @@ class OrderlyStopScenarioTest {
         absentNode.start();
         scenario.runForMillis(4000);
         killThirdVoter(6000);
+
+        rebootOrderly("n2");
+
+        assertRangesServe();
+        scenario.healAndCheck();
+    }
+
+    /** The acknowledgement of the first process's notice reaches the second. */
+    @Test
+    void acknowledgementOfAnEarlierStopIsNoAnswerToTheNext() {
+        long delayNanos = Duration.ofSeconds(2).toNanos();
+        scenario.simulation.getNetwork().setInterceptor((_, _, message) -> switch (message) {
+            case MoveDirective _ -> Interceptor.DROP;
+            case StopAcknowledgement _ -> delayNanos;
+            default -> 0;
+        });
+        SimulatedNode follower = scenario.getNode("n2");
+        follower.stopOrderly(() -> {});
+        scenario.runForMillis(100);
+        follower.restart();
+        scenario.runForMillis(5000);
+        dropMessages(MoveDirective.class);
+        killThirdVoter(0);
 
         rebootOrderly("n2");
 

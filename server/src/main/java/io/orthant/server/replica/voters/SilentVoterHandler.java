@@ -45,6 +45,7 @@ public final class SilentVoterHandler {
     private final Collection<Replica> replicas;
     private final Set<String> answeredNodeIds = new TreeSet<>();
     private long nextTransferNanos;
+    private boolean isStopping;
 
     /** @param replicas a live view */
     public SilentVoterHandler(ReplicaRegistry host, Collection<Replica> replicas) {
@@ -95,7 +96,10 @@ public final class SilentVoterHandler {
     }
 
     private void handleStopAcknowledgement(String senderNodeId) {
-        answeredNodeIds.add(senderNodeId);
+        // An earlier one answers the notice of this node's previous process.
+        if (isStopping) {
+            answeredNodeIds.add(senderNodeId);
+        }
     }
 
     /**
@@ -103,6 +107,7 @@ public final class SilentVoterHandler {
      * third voter has demoted it. The caller needs a timeout.
      */
     public void demoteAbsentVoters(Runnable callback) {
+        isStopping = true;
         RaftChannel channel = host.getChannel();
         Set<String> unansweredNodeIds = new TreeSet<>();
         replicas.forEach(replica -> listOtherVoters(replica).forEach(voter -> unansweredNodeIds.add(voter.nodeId())));
