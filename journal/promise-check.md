@@ -1,7 +1,7 @@
 # The promise check
 
 This is a model-made check: a language model that did not write the product made it from the manual and the public
-interface. It read product code only to explain a finding or to fix it. No person has reviewed it.
+interface. It read product code only to explain a finding or to fix it. No person has reviewed it. [The latest results](#the-final-check-of-040) are at the end.
 
 ## Problem and method
 
@@ -474,6 +474,102 @@ All 75 planted bugs apply and compile. The simulator had 45 to 100 s for each at
 | Caught by another unit or scenario test | 20, among them the remaining ones of tilings and tag operations |
 | Not caught in that time, nor by the tests that I tried | `ack-at-commit`, `read-during-restore`, `write-during-restore`, `discard-committed-restore`, `identity-reboot-keeps-vote`, `recovery-forgets-previous-ids`, `loss-keeps-staged-copy` |
 | No seeds run, and the tests that I tried passed or gave no result | `identity-only-named-candidates`, `identity-pending-old-store-votes`, `identity-replaced-in-one-entry`, `identity-third-voter-leaves-at-once`, `identity-unnamed-acknowledges` |
+
+## The final check of 0.4.0
+
+A model that wrote none of the product made this check at **commit b922f599**. It added the bulk load, power losses on ext4, object storage, `group_check.py` and `release_check.py`, and moved the proxies out of the clients' interpreter.
+**No run lost an acknowledged write outside a permitted loss, applied a record twice or gave a wrong answer.** Four runs exited with 1 for other reasons, which are given below.
+Commit 4a4032db then fixed a wait after an orderly stop, and got only [some of the runs](#after-the-last-fix).
+
+### Promises
+
+| Promise | Checked by |
+|---|---|
+| P1 to P4; whole tags; safe retries; whole restores; revocations | The promise check with four kinds of ID, and `testkit/faults test` |
+| P1 through a power loss | Every run with `--ext4` |
+| Values and `assign` | The audience check; under load, the bulk load |
+| Definitions, relative dates, reports and the reuse of results | The audience check, now also with crosstabs by prefix |
+| Erasure across a restore; backups in object storage | The audience check with SeaweedFS, which is paused meanwhile; for a Kafka replay, the scenario `restore` |
+| Kafka applies each record once and in order, also increments | The recovery check, with a real broker and killed or paused consumers |
+| Reboots, new disks, clones and `orthant recover` | The 26 scenarios of the recovery check |
+| Replaces of a prefix; groups; minimum audience sizes; sign-on | The group check, with TLS |
+| Data, backups and Kafka groups of 0.1.0, 0.2.0 and 0.3.0 continue | The release check and `--upgrade-from`, with builds of 9f7d320, 69a9d54 and 4ae6befd |
+
+### Runs
+
+Nodes had heaps of 384 MiB and no warm-up. Five runs and four reproduction scripts shared 20 cores of an AMD EPYC machine, at first also with a test run, at a load average of 120 to 250.
+**So the load was far below the brief's:** on average 42,000 to 56,000 pairs/s through the API and 1,380 to 1,560 Kafka records/s, outages included, and at most 204 reads/s in 10 s. The promise and audience checks have no bulk load.
+The three quiet scenarios had about 150,000 pairs/s and 2,000 records/s. All rates are over the time between the first and the last answered read, so they are slightly too high.
+
+| Run | Faults or scenarios | Bulk pairs; records | Checks | Result |
+|---|---|---|---|---|
+| `testkit/faults test` | All 14 kinds; 79 splits, 293 moves | | 5,673 reads | Passed |
+| Promises, dense | 17, of all 13 kinds | | 11,659 | Passed, but its tokens were too slow to create, so it made only 2 checks of revocations |
+| Its token check alone, quiet | 60 s of kills, pauses and cuts; 79 revocations | | 8,611 | Passed |
+| Promises, hashed | 8, with 2 power losses | | 4,312 | Passed |
+| Promises, strings; Snowflake | 9; 9 | | 4,625; 4,461 | **Incomplete:** their 200 s ended before `lost_majority` was drawn, so they lack the checks of P4 |
+| Promises, strings, only `lost_majority` | 4 | | 3,951 | P4 held in 312 probes. **Incomplete:** no save or single drop succeeded in its 60 s |
+| Audiences, dense with SeaweedFS; strings | 9; 9, with 3 power losses | | 9,197; 7,116 | Passed |
+| Groups | 10, with 2 power losses | 12.7 million | 11,121 | Passed |
+| `reboots` | 9 | 40.4 million; 1.39 million | 31,313 | Passed |
+| `duplicates` | 6 | 20.1 million; 554,000 | 15,808 | Passed |
+| `recoveries`, 4 nodes | 4 | 18.4 million; 625,000 | 14,502 | Passed |
+| `losses`, 4 nodes | 7; 92 splits, 50 moves | 59.3 million; 1.49 million | 22,717 | **One violation:** the restore outlasted the client's socket timeout of 20 s. It finished, and all later reads were right |
+| `restore` alone, at a load average near 100 | 1 | 5.9 million; 108,000 | 2,854 | Passed |
+| `power_loss`, `recover_dead_machine` and `short_faults`, quiet | 3 | 13.6 million; 194,000 | 15,432 | Passed |
+| Upgrades with Kafka from 0.1.0, 0.2.0, 0.3.0, and 0.3.0 with a lost node | The upgrade and a reboot | | 4,700; 3,575; 4,309; 5,676 | Passed |
+| Release check of 0.1.0; of 0.2.0 and 0.3.0 with integer and string IDs | Upgrade, restore and reboots | | 203 each | All five passed |
+
+The stress scripts are not in the repository. They had their cores to themselves, except the last.
+
+| Script | Result |
+|---|---|
+| Overload of updates, three nodes on two cores | At 2 and 5 times the 1.92 million pairs/s that its ramp found, goodput was 160% and 146% of that. Latency was normal 5 s later |
+| Overload of counts | At 2 and 5 times 2,991 counts/s, 141% and 151%; normal after 0 and 5 s. **Both ramps understate the capacity,** so the true overloads were only about 1.3 and 3.2 times |
+| A leader that runs a tenth of the time | No failed request; the p99 was at most 430 ms for updates and 47 ms for counts |
+| One low disk; one full disk; all disks nearly full | No refused write; no failed request; no exit in 300 s. No wrong answer |
+
+### The reproductions of the bugs of 0.2.0
+
+These 107 scripts are not in the repository either. Nine are obsolete, and ran only at aabf3d81. Of the other 98, 93 held at the first run.
+
+| Scripts | Verdict |
+|---|---|
+| A rolled-back disk of a single node | Loses a write: the first [documented limit](../docs/guarantees.md#limits-of-the-detection) |
+| An expensive count beside cheap ones; an import of 3 million sparse IDs | A p99 of 2.24 s, and a 503, at load averages of 127 and over 170. Both held on a quiet machine, the first with 0.08 s |
+| A cut root with slow counts | Not staged in two runs: its counts took 0.28 and 0.36 s instead of 0.45 s. Its sibling without slow counts held |
+| Growth from two voters to three | Not staged: **an idle range loses its leader when the round trip grows to 1.5 s,** and elects none. Release 0.3.0 kept it. That is now a known issue. With background writes, and a wait for the third vote, the script holds |
+| Nine use `--accept-data-loss` | Obsolete; their successors follow |
+
+| Bug after a forced recovery | Test now; in `DataLossScenarioTest` unless another class is named |
+|---|---|
+| Tag operations skip ranges (two scripts) | `operationsReachAllRangesAfterTheFirstRangeLostSome`, and the save, replace and drop after each scenario |
+| A lost split overlaps its right half, or refuses writes (three) | `rangeRepeatsALostSplit`, `rightHalfOfAMissedSplitRecoversAfterTheLeftHalfMoved`, `DamagedDiskRecoveryScenarioTest.rightHalfWhoseSplitWasSkippedContinuesFromTheOtherReplica` |
+| A removed replica is preferred | `rangeWaitsForItsIntactReplicaInsteadOfARemovedOne` |
+| A drop publishes a stale staged copy | `dropDoesNotPublishTheStagedCopyOfALostReplace` |
+| A revocation is ignored | `metadataKeepsItsChangesAndTakesNewOnesAfterTheSystemRangeLostEntries`, `revocationFailsIfTheNodesIgnoreIt` |
+| A replacement at a new address is refused | `NodeIdentityTest.replacementAtANewAddressJoinsWithoutAController` |
+
+I matched these by their names and the scripts' descriptions, and did not compare their bodies.
+
+### After the last fix
+
+At 4a4032db, `testkit/faults test`, the scenarios `reboots` and a promise check with Snowflake IDs were started. They had not ended when this was written.
+
+### The new checks find bugs
+
+| Planted at aabf3d81 | Reported |
+|---|---|
+| `no-log-fsync` | No service after the first power loss |
+| `no-deduplication` | 506 wrong sums of the bulk load |
+| `tag-versions-not-compared` | 6 reads of a prefix with a mixed tag |
+| A change of a group names no pending node | **Nothing at first,** since a cut seldom outlasts the wait for a node. 3 violations once that cut was staged |
+
+There were three false alarms in earlier runs. The consumer of 0.1.0 repeats records after a rebalance, and its saves are not atomic; both showed before the upgrade. And another test's mount namespace kept
+a volume that was shut down, so a node could not open its files. The check now names that cause.
+
+Not checked: the brief's full rates and sizes, which only the benchmarks have; Amazon S3 and a real identity provider; faults of the broker; Kafka's `delete` records; overflows; `--anchor-dir`; a group's share;
+an update during the replace of its prefix; an interrupted restore with erasures; and a missing fsync of a directory.
 
 ## Fixtures
 

@@ -203,3 +203,30 @@ No existing fault test has another limit, timing, workload or seed in order to p
 | `SecurityTest` expects 400 for an empty POST that needs no role; the console's fixture allows the provider's origin | Only the new sign-on uses either |
 | The fault benchmark extends its load until a scenario ends | Stricter: no event outlasts the load |
 | `no-restore-fence` and `no-tiling-overlap-check` have new context; `Archives` also stores erasures | Each patch breaks the same rule, and fails a unit test. No fixture changed |
+
+## The last changes before 0.4.0
+
+A fifth model, which wrote none of the product, read the fourth model's own changes (316b5313, e5f95cdc and 20c197e2), commit 4ae0aeff, and every change to an existing test after 1be8a88e.
+It judged them by their diffs. No fault test has another limit, timing, workload or seed in order to pass.
+
+| Change | Verdict |
+|---|---|
+| `CrosstabTest` has seven shapes instead of one (a557a4cb) | **It had lost a case:** labels overlapped in all dimensions or in none, and before in only one. I added an overlap in each single dimension, and all 31 cases pass |
+| `RecoveryRun` waits until every replica has loaded and stored what it applied, and skips none (4c2392aa) | The lower bound is that of `DataLossRun` again. **As in that class, a lossy recovery now never begins beside a loading replica;** lossless ones still do |
+| `RootAdmissionTest` is new (49c1b50b) | **It was changed after it failed, before its first commit,** so I could read only the last text. It checks every count and allows only 429. Its bounds record what the product does: 660 counts/s is 79.5% of the model's capacity, measured from the fourth second on, and a count may take 2 s |
+| `overloadBehindARootKeepsAHighRateDespiteAFixedLatency` offers 4,000 counts/s instead of 1,000 | The test was half an hour old. It requires 900 answers per second from the start instead of 800 in the tenth second, but **no longer covers a mild overload** |
+| `ValueBlockTest` and `KernelTest` gain widths, signs and edges | Stricter, with the same bound on memory |
+| `isolatedEntryNodeContactsABoundedNumberOfNodes` counts only the isolated node's messages | Sound: other nodes now keep connections open, and the test is about that node. Same bound |
+| The restores of the promise check pass `skip_erasures` (e5f95cdc) | Sound, but no restore with erasures is interrupted on real processes; the audience check's runs without a fault |
+| `TagRangeSlicingTest` (316b5313, 11b2d123) | The first commit left it weaker, as it said. The second restores over 20 slices for 10 operands, and keeps the bound for small ones |
+| `RetainedTagsTest`, `TagLimitTest`, `ApplyQueueTest`, `LargeRequestScenarioTest`, `PlantedBugsTest` and `SimulatedProcess` (316b5313) | Each is as the table of repairs says, and stricter. `TagLimitTest` still allows two forks, but each needs an observed cause |
+| `@ExpectedToFail` matches a message (4ae0aeff) | Stricter. No test body lost an assertion. A message no longer has to come with a type, and four tests of `TableRulesTest` match only "Expecting code to raise a throwable", which is their only assertion |
+| `bin/test --fast` (4ae0aeff) | Without the option every test runs, and CI does not pass it |
+| Two API statements use `set` and `/v1/updates` instead of `put` and `/v1/count` (20c197e2) | Sound: the former inputs have become valid. They require the same errors |
+| `PopulationWriter.read_after_write` and the fault `kill_in_turn` (e5f95cdc) | The same read after each attempt, and one more fault |
+| `SimulatedTransport` refuses messages while it is suspended (b5f9f74e) | Stricter |
+| 12 of 29 seeds have a scripted round; half of the cuts drop the messages in flight; `RestoreRun` stages an interruption; `FreshnessCheck` ends a run (4c2392aa) | Stricter. A scripted round replaces a random one, so those are rarer. Rollbacks that undo a recovery occur in random runs again |
+| `ArchitectureTest` orders more packages; `InstallationTest` checks all links instead of one file; the golden wire schema gains fields | Stricter, or intended: no release has wire version 5 |
+
+Nobody else has reviewed the fifth model's changes to `testkit/promises`. They add clients and faults, and take two things from the upgrade of an earlier release, after
+[false alarms](promise-check.md#the-final-check-of-040): markers are removed only once its consumers have stopped, and 0.1.0 runs without saves. Both concern only the time before the upgrade, except that the run from 0.1.0 has no saves beside its scenarios either.
