@@ -61,3 +61,26 @@ A fifth of the scans are repeats that scan again, mostly on the two ranges with 
 
 A node allocates about 690 MB/s, a third of it for the edited rows of repeats. Moving those to scratch memory was not tried; it could save at most 0.3 cores of the collectors.
 [Ordering the rows](stored-columns.md#row-order) remains the only known gain of over a fifth.
+
+## Two runs that disagree
+
+[The checked run](../docs/performance.md#analyst-workload) of commit b922f599 failed a third of the counts until 60 s, and its new counts took 22.3 cores. This run had been much better:
+
+```sh
+bin/orthant bench local --profile analyst-local --data-dir /tmp/analyst --heap 2g --import-threads 12 --warm-up 0 \
+    --duration 20,20,15,12,10 --counts-per-second 3000,3000,3000,3000,1000 --repeat-share 0.8,0.8,0.8,0.8,0
+```
+
+One run of commit b2cff037 on an AMD EPYC with only AVX2 (Zen 3), right after the load of 62.5 million users and 6.3 billion pairs, with 187,500 updates/s. Its answers were not checked, and further measurements preceded the last row.
+The goal is a p99 of 250 on 17 cores from the first second; it is missed.
+
+| Offered counts/s | Seconds | Failed | p50 | p99 | Cores of the nodes |
+|---|---|---|---|---|---|
+| 3,000 with 80% repeats | 0 to 20 | **62%** | | | **25.3** |
+| | 20 to 40 | 0 | 89 | **255** | **23.2** |
+| | 40 to 55 | 0 | 83 | **272** | **22.5** |
+| | 55 to 67 | 0 | 69 | 125 | **20.2** |
+| 1,000, all new | 10 later ones | 0 | 52 | 116 | **19.8** |
+
+They ran on two machines, and the stolen time of neither is known. Their durations differ, and only the later one recorded answers for a check.
+The code between them admits counts at the roots, resolves tag ranges in steps, and changes loops of the evaluator and the storage of values; none of that was timed alone at this size.

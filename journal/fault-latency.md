@@ -38,3 +38,19 @@ Where a counter shows its effect, that is given.
   3.8 cores, against 0.5 before, presumably for code that had never seen an election. Later faults in the same run cost half.
 - That `chrt -i` isolates a measurement from builds on the same machine. With scheduler autogroups it ranks threads only inside one
   session. A run beside builds had a p50 of 126 ms at 500 counts/s with 12 cores in use, and was discarded.
+
+## An earlier run of the faults on `local`
+
+Commit 5e0e1b87, on another machine than that of [the current table](../docs/performance.md#faults-and-other-work). No request failed.
+
+| Scenario | Count p99 of the worst 10 s | Update p99 |
+|---|---|---|
+| No event, just after the first load | 98 | 137 |
+| A node paused; cut off | 53; 92 | 1,080; 1,171 |
+| A node runs for 10 ms of 100; for 70 ms of 700 | 38; 61 | 215; 713 |
+| A slow disk; a full disk | 39; 51 | 58; 65 |
+| A node killed, and restarted within 28 s\* | 144 | 371 |
+| A rolling restart of three nodes, which takes 99 s\* | 193 | 115 |
+| A zone lost, and repaired within 134 s\* | 75 | 1,201 |
+
+\* The load of that run ended before the event: after 25, 72 and 120 s. So the zone's return is not measured.
