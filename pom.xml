@@ -4,7 +4,7 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>io.orthant</groupId>
   <artifactId>orthant-parent</artifactId>
-  <version>0.4.0</version>
+  <version>0.5.0</version>
   <packaging>pom</packaging>
   <name>Orthant</name>
   <description>Exact, fault-tolerant counts and set expressions over user-ID bitmaps</description>

@@ -1,7 +1,7 @@
 openapi: 3.1.0
 info:
   title: Orthant
-  version: 0.4.0
+  version: 0.5.0
   description: >-
     Exact counts of set expressions over user IDs. Every node serves every operation. `x-role` names the role that an
     operation needs when authentication is on. Unknown and repeated fields are refused, and a null field counts as absent.

@@ -5,7 +5,7 @@
   <parent>
     <groupId>io.orthant</groupId>
     <artifactId>orthant-parent</artifactId>
-    <version>0.4.0</version>
+    <version>0.5.0</version>
   </parent>
   <artifactId>orthant-kafka</artifactId>
 

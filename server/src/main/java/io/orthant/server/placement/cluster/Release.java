@@ -12,10 +12,13 @@ package io.orthant.server.placement.cluster;
  * @param featureVersion the highest one that the node supports
  */
 public record Release(String version, int featureVersion) {
-    public static final String CURRENT_VERSION = "0.4.0";
+    public static final String CURRENT_VERSION = "0.5.0";
 
     /** That of a cluster whose metadata names none. */
     public static final int FIRST_FEATURE_VERSION = 1;
 
-    public static final Release CURRENT = new Release(CURRENT_VERSION, FIRST_FEATURE_VERSION);
+    /** Gates the entries, messages and formats that release 0.4.0 cannot handle. */
+    public static final int SECOND_FEATURE_VERSION = 2;
+
+    public static final Release CURRENT = new Release(CURRENT_VERSION, SECOND_FEATURE_VERSION);
 }
