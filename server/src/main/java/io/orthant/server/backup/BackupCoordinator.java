@@ -121,7 +121,7 @@ public final class BackupCoordinator {
         settings = new SettingsBackup(definitions, new RetentionRules(view, admin), writes, STEP_TIMEOUT);
         shipper = new ErasureShipper(
                 environment, replicas, view, storage == null ? null : new ErasureWriter(storage)::writeFile);
-        scheduler = new BackupScheduler(environment, replicas, view, storage, this::createBackup);
+        scheduler = new BackupScheduler(environment, replicas, view, storage, this::createBackup, this::verifyBackup);
         failureCounter = Counter.builder("orthant.backup.failures")
                 .description("Backups that this node has begun and not completed")
                 .register(environment.metrics());
@@ -192,12 +192,7 @@ public final class BackupCoordinator {
             var _ = admin.issueFencingToken(SettingsBackup.CONTROLLER_TIMEOUT)
                     .exceptionally(_ -> 0L)
                     .join();
-            return new BackupList(
-                    inventory.backups().stream()
-                            .map(BackupInventory.Item::summary)
-                            .toList(),
-                    inventory.incomplete(),
-                    BackupSchedule.findSchedule(view));
+            return inventory.createList(BackupSchedule.findSchedule(view));
         } catch (IOException e) {
             throw new OrthantException(
                     e instanceof DirectoryTimeoutException ? ErrorCode.TIMEOUT : ErrorCode.INTERNAL,
@@ -211,13 +206,19 @@ public final class BackupCoordinator {
         return admin.issueFencingToken(timeout);
     }
 
-    /** Sets the cluster's schedule, or deletes it if {@code schedule} is null. It does not block. */
-    public CompletableFuture<Void> setSchedule(@Nullable BackupSchedule schedule, CommandOptions options) {
-        if (schedule != null) {
-            var _ = BackupDirectory.requireStorage(storage);
+    /** Sets the cluster's schedule, or deletes it if {@code request} is null. It does not block. */
+    public CompletableFuture<Void> setSchedule(BackupSchedule.@Nullable Request request, CommandOptions options) {
+        if (request == null) {
+            return admin.updateMetadata(BackupSchedule.METADATA_KEY, () -> null, options);
         }
+        var _ = BackupDirectory.requireStorage(storage);
         return admin.updateMetadata(
-                BackupSchedule.METADATA_KEY, () -> schedule == null ? null : schedule.toText(), options);
+                BackupSchedule.METADATA_KEY,
+                () -> request.createSchedule(
+                                BackupSchedule.findSchedule(view),
+                                environment.loop().getWallClockMillis())
+                        .toText(),
+                options);
     }
 
     /** Checks the manifest, and the checksum and content of every file. */

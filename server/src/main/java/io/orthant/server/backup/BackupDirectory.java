@@ -37,6 +37,9 @@ final class BackupDirectory {
 
     private final FileCallExecutor calls;
 
+    /** A write of the manifest that has failed can still take effect, at any later time. */
+    private boolean hasSentManifest;
+
     /** @param storage the node's configured backup location */
     BackupDirectory(@Nullable Storage storage, String name) {
         this(storage, name, FileCallExecutor.DEFAULT_TIMEOUT);
@@ -118,19 +121,30 @@ final class BackupDirectory {
         }
     }
 
+    /** Describes the first file of {@code manifest} that is missing or has another size. */
+    @Nullable
+    String findDefect(Manifest manifest) throws IOException {
+        Set<Storage.Entry> entries = Set.copyOf(calls.executeCall(() -> storage.listDirectory(name)));
+        return manifest.files().stream()
+                .filter(file -> !entries.contains(new Storage.Entry(file.name(), false, file.byteCount())))
+                .map(file -> "file " + file.name() + " is missing, or does not have " + file.byteCount() + " bytes")
+                .findFirst()
+                .orElse(null);
+    }
+
     /** Deletes the files of abandoned attempts, then publishes the manifest atomically and durably. */
     void writeManifest(Manifest manifest) throws IOException {
         deleteFilesExcept(
                 manifest.files().stream().map(Manifest.FileEntry::name).collect(Collectors.toSet()));
+        hasSentManifest = true;
         calls.executeAction(
                 () -> storage.publishFile(resolveFile(draftName), resolveFile(MANIFEST), manifest.toJson()));
     }
 
     /** Removes a directory that {@link #createDirectory()} made for a backup that then failed. */
     void deleteDirectory() throws IOException {
-        // An object store may have stored the manifest of a request that has failed.
-        if (listNames().contains(MANIFEST)) {
-            throw new IOException(storage + "/" + name + " holds a complete backup");
+        if (hasSentManifest) {
+            throw new IOException(storage + "/" + name + " may still become a complete backup");
         }
         deleteFilesExcept(Set.of());
         deleteFile(draftName);

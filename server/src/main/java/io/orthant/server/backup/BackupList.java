@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
  * The content of the backup location.
  *
  * @param backups the complete ones, oldest first
- * @param incomplete the directories without a readable manifest, such as that of a running backup
+ * @param incomplete the directories without a readable manifest or without one of its files, such as that of a running backup
  */
 public record BackupList(
         List<BackupSummary> backups,

@@ -11,14 +11,10 @@ import io.orthant.server.runtime.EventLoop;
 import io.orthant.server.storage.Storage;
 import java.io.IOException;
 import java.time.Duration;
-import java.time.Instant;
-import java.time.ZoneOffset;
-import java.time.format.DateTimeFormatter;
 import java.util.ArrayList;
-import java.util.HexFormat;
 import java.util.List;
-import java.util.Locale;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
@@ -37,15 +33,15 @@ final class BackupScheduler {
     /** Between two passes of one period. A failed backup is repeated after it. */
     private static final Duration PAUSE = Duration.ofMinutes(5);
 
-    private static final String NAME_PREFIX = "scheduled-";
-    private static final DateTimeFormatter TIME_FORMAT =
-            DateTimeFormatter.ofPattern("uuuuMMdd'T'HHmmss'Z'", Locale.ROOT).withZone(ZoneOffset.UTC);
+    /** A time that is further ahead comes from a wrong clock. */
+    private static final long MAX_CLOCK_SKEW_MILLIS = TimeUnit.MINUTES.toMillis(1);
 
     private final EventLoop loop;
     private final LocalReplicas replicas;
     private final ClusterView view;
     private final @Nullable Storage storage;
     private final Consumer<String> backupWriter;
+    private final Consumer<String> backupVerifier;
     private final AtomicLong lastSuccessMillis = new AtomicLong();
 
     // Owned by the event loop.
@@ -54,21 +50,26 @@ final class BackupScheduler {
     private long lastPeriodStartMillis;
     private @Nullable BackupSchedule lastSchedule;
 
-    /** @param backupWriter blocks until the backup of that name is complete */
+    /**
+     * @param backupWriter blocks until the backup of that name is complete
+     * @param backupVerifier throws unless the backup of that name can be restored
+     */
     BackupScheduler(
             Environment environment,
             LocalReplicas replicas,
             ClusterView view,
             @Nullable Storage storage,
-            Consumer<String> backupWriter) {
+            Consumer<String> backupWriter,
+            Consumer<String> backupVerifier) {
         loop = environment.loop();
         this.replicas = replicas;
         this.view = view;
         this.storage = storage;
         this.backupWriter = backupWriter;
+        this.backupVerifier = backupVerifier;
         nextPassNanos = loop.getNanoTime();
-        Gauge.builder("orthant.backup.last.success.timestamp.seconds", lastSuccessMillis, millis -> millis.get() / 1e3)
-                .description("The start of the newest complete backup that this node knows of, or 0")
+        Gauge.builder("orthant.backup.last.success.timestamp.seconds", this, BackupScheduler::getLastSuccessSeconds)
+                .description("The start of the cluster's newest complete backup that this node knows of, or 0")
                 .register(environment.metrics());
         Gauge.builder("orthant.backup.interval.seconds", this, BackupScheduler::getIntervalSeconds)
                 .description("The interval of the backup schedule, or 0")
@@ -81,7 +82,15 @@ final class BackupScheduler {
 
     /** Any thread may call it. */
     void recordSuccess(long startedAtMillis) {
-        lastSuccessMillis.accumulateAndGet(startedAtMillis, Math::max);
+        lastSuccessMillis.updateAndGet(millis -> Math.max(omitFutureTime(millis), omitFutureTime(startedAtMillis)));
+    }
+
+    private double getLastSuccessSeconds() {
+        return omitFutureTime(lastSuccessMillis.get()) / 1e3;
+    }
+
+    private long omitFutureTime(long millis) {
+        return millis > loop.getWallClockMillis() + MAX_CLOCK_SKEW_MILLIS ? 0 : millis;
     }
 
     private double getIntervalSeconds() {
@@ -112,7 +121,7 @@ final class BackupScheduler {
         long dataSetId = BackupCoordinator.chooseDataSetId(storedId, view);
         Thread.startVirtualThread(() -> {
             try {
-                runPass(location, dataSetId, schedule, periodStartMillis);
+                runPass(location, dataSetId, schedule);
             } catch (IOException | RuntimeException e) {
                 LOGGER.warn("The scheduled backup or the pruning of {} failed: {}", location, e.toString());
             } finally {
@@ -124,63 +133,60 @@ final class BackupScheduler {
         });
     }
 
-    private void runPass(Storage location, long dataSetId, @Nullable BackupSchedule schedule, long periodStartMillis)
-            throws IOException {
+    private void runPass(Storage location, long dataSetId, @Nullable BackupSchedule schedule) throws IOException {
+        List<Long> lineage = new ArrayList<>(view.getPreviousClusterIds());
+        lineage.add(view.getClusterId());
+        Set<Long> ownIds = Set.copyOf(lineage);
         BackupInventory inventory = BackupInventory.readInventory(location);
-        inventory
-                .selectBackups(dataSetId)
+        inventory.selectBackups(dataSetId).stream()
+                .filter(item ->
+                        item.isComplete() && ownIds.contains(item.origin().clusterId()))
                 .forEach(item -> recordSuccess(item.origin().startedAtMillis()));
         if (schedule != null) {
-            String suffix = "-" + HexFormat.of().toHexDigits((int) dataSetId);
-            if (listScheduled(inventory, dataSetId, suffix).stream()
-                    .noneMatch(item -> item.origin().startedAtMillis() >= periodStartMillis)) {
-                String name =
-                        NAME_PREFIX + TIME_FORMAT.format(Instant.ofEpochMilli(loop.getWallClockMillis())) + suffix;
+            long nowMillis = loop.getWallClockMillis();
+            String name = new ScheduledBackups(inventory, dataSetId, ownIds, schedule, nowMillis).findCurrentName();
+            if (name == null) {
+                name = ScheduledBackups.formatName(nowMillis, lineage.getFirst());
                 backupWriter.accept(name);
                 LOGGER.info("Wrote the scheduled backup {}", name);
                 inventory = BackupInventory.readInventory(location);
             }
-            if (pruneBackups(location, inventory, dataSetId, suffix, schedule.keepCount())) {
+            List<String> expiredNames =
+                    new ScheduledBackups(inventory, dataSetId, ownIds, schedule, nowMillis).listExpiredNames();
+            // A concurrent pass may have written a newer one, which this pass would not verify.
+            if (!expiredNames.isEmpty() && !expiredNames.contains(name)) {
+                backupVerifier.accept(name);
+                deleteBackups(location, expiredNames, schedule);
                 inventory = BackupInventory.readInventory(location);
             }
         }
-        if (!inventory.hasUnreadableManifest()) {
+        if (inventory.unreadable().isEmpty()) {
             // A running backup has no manifest yet.
             long oldestMillis = inventory.selectBackups(dataSetId).stream()
                     .mapToLong(item -> item.origin().startedAtMillis())
                     .reduce(loop.getWallClockMillis() - ErasureArchive.CLOCK_MARGIN_MILLIS, Math::min);
             var _ = new ErasureArchive(location, dataSetId).pruneFiles(oldestMillis);
+        } else {
+            LOGGER.warn(
+                    "Old erasure records stay until these manifests are readable or deleted: {}",
+                    inventory.unreadable());
         }
     }
 
-    /** Deletes the scheduled backups beyond {@code keepCount}, and interrupted ones before the newest. Returns whether there were any. */
-    private static boolean pruneBackups(
-            Storage location, BackupInventory inventory, long dataSetId, String suffix, int keepCount)
-            throws IOException {
-        List<String> names = listScheduled(inventory, dataSetId, suffix).stream()
-                .map(item -> item.summary().name())
-                .toList();
-        List<String> expired = new ArrayList<>(names.subList(0, Math.max(0, names.size() - keepCount)));
-        if (!names.isEmpty() && !inventory.hasUnreadableManifest()) {
-            inventory.incomplete().stream()
-                    .map(BackupList.Incomplete::name)
-                    .filter(name -> isScheduled(name, suffix) && name.compareTo(names.getLast()) < 0)
-                    .forEach(expired::add);
+    /** Stops once {@code schedule} has been replaced, which may have happened during a backup of hours. */
+    private void deleteBackups(Storage location, List<String> names, BackupSchedule schedule) throws IOException {
+        for (String name : names) {
+            if (!schedule.equals(BackupSchedule.findSchedule(view))) {
+                return;
+            }
+            try {
+                new BackupDirectory(location, name).deleteBackup();
+                LOGGER.info("Deleted the scheduled backup {}", name);
+            } catch (DirectoryTimeoutException e) {
+                throw e;
+            } catch (IOException e) {
+                LOGGER.warn("The pruning of the scheduled backup {} failed: {}", name, e.toString());
+            }
         }
-        for (String name : expired) {
-            new BackupDirectory(location, name).deleteBackup();
-            LOGGER.info("Deleted the scheduled backup {}", name);
-        }
-        return !expired.isEmpty();
-    }
-
-    private static List<BackupInventory.Item> listScheduled(BackupInventory inventory, long dataSetId, String suffix) {
-        return inventory.selectBackups(dataSetId).stream()
-                .filter(item -> isScheduled(item.summary().name(), suffix))
-                .toList();
-    }
-
-    private static boolean isScheduled(String name, String suffix) {
-        return name.startsWith(NAME_PREFIX) && name.endsWith(suffix);
     }
 }

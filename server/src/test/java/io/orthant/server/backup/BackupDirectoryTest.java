@@ -6,7 +6,9 @@ import static org.assertj.core.api.Assertions.assertThatIOException;
 import io.orthant.client.api.IdType;
 import io.orthant.server.backup.Manifest.FileEntry;
 import io.orthant.server.storage.DirectoryStorage;
+import io.orthant.server.storage.Storage;
 import java.io.IOException;
+import java.lang.reflect.Proxy;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -46,6 +48,44 @@ class BackupDirectoryTest {
         directory.deleteDirectory();
 
         assertThat(root).isEmptyDirectory();
+    }
+
+    @Test
+    void filesStayIfTheManifestMayStillArrive() throws IOException {
+        BackupDirectory directory = new BackupDirectory(createStorageWithoutPublishing(), "nightly");
+        Manifest manifest = writeFile(directory, "range-0-1.data");
+
+        assertThatIOException().isThrownBy(() -> directory.writeManifest(manifest));
+        assertThatIOException().isThrownBy(directory::deleteDirectory);
+
+        assertThat(root.resolve("nightly/range-0-1.data")).exists();
+    }
+
+    @Test
+    void manifestWithoutItsFilesIsNoCompleteBackup() throws IOException {
+        for (String name : List.of("intact", "missing", "resized")) {
+            BackupDirectory directory = new BackupDirectory(new DirectoryStorage(root), name);
+            directory.writeManifest(writeFile(directory, "range-0-1.data"));
+        }
+        Files.delete(root.resolve("missing/range-0-1.data"));
+        Files.write(root.resolve("resized/range-0-1.data"), new byte[1]);
+
+        BackupList list =
+                BackupInventory.readInventory(new DirectoryStorage(root)).createList(null);
+
+        assertThat(list.backups()).extracting(BackupSummary::name).containsExactly("intact");
+        assertThat(list.incomplete()).extracting(BackupList.Incomplete::name).containsExactly("missing", "resized");
+    }
+
+    private Storage createStorageWithoutPublishing() {
+        Storage storage = new DirectoryStorage(root);
+        return (Storage) Proxy.newProxyInstance(
+                Storage.class.getClassLoader(), new Class<?>[] {Storage.class}, (_, method, arguments) -> {
+                    if (method.getName().equals("publishFile")) {
+                        throw new IOException("the response was lost");
+                    }
+                    return method.invoke(storage, arguments);
+                });
     }
 
     private static Manifest writeFile(BackupDirectory directory, String fileName) throws IOException {

@@ -12,6 +12,7 @@ import io.orthant.server.backup.BackupSchedule;
 import io.orthant.server.backup.BackupSummary;
 import java.io.IOException;
 import java.time.Duration;
+import java.time.Instant;
 import java.time.LocalTime;
 import java.util.HashMap;
 import java.util.List;
@@ -90,7 +91,9 @@ public final class BackupCommand implements Runnable {
             @Option(
                             names = "--keep",
                             paramLabel = "N",
-                            description = "Delete all but the newest N scheduled backups. Default: 7.")
+                            description =
+                                    "Delete all but the newest N scheduled backups. Default: that of the running schedule;"
+                                            + " a new one keeps 7 of its own, and all earlier ones.")
                     @Nullable
                     Integer keepCount,
             @Option(names = "--off", description = "End the schedule. Its backups stay.") boolean endsSchedule,
@@ -103,7 +106,9 @@ public final class BackupCommand implements Runnable {
             Map<String, Object> fields = new HashMap<>();
             if (interval != null) {
                 fields.put("interval_seconds", interval.toSeconds());
-                fields.put("keep_count", keepCount == null ? BackupSchedule.DEFAULT_KEEP_COUNT : keepCount);
+            }
+            if (keepCount != null) {
+                fields.put("keep_count", keepCount);
             }
             if (startTime != null && startTime.toSecondOfDay() > 0) {
                 fields.put("offset_seconds", startTime.toSecondOfDay());
@@ -128,13 +133,17 @@ public final class BackupCommand implements Runnable {
                 ? "No backups are scheduled."
                 : String.format(
                         Locale.ROOT,
-                        "A backup every %s from %s UTC; the newest %,d are kept.",
+                        "A backup every %s from %s UTC; the newest %,d are kept.%s",
                         Duration.ofSeconds(schedule.intervalSeconds())
                                 .toString()
                                 .substring(2)
                                 .toLowerCase(Locale.ROOT),
                         LocalTime.MIDNIGHT.plusSeconds(schedule.offsetSeconds()),
-                        schedule.keepCount());
+                        schedule.keepCount(),
+                        schedule.pruneFromSeconds() == null
+                                ? ""
+                                : " Those from before " + Instant.ofEpochSecond(schedule.pruneFromSeconds())
+                                        + " stay until you pass --keep.");
     }
 
     private static void runOperation(ConnectionOptions connection, String path, String name, String verb) {

@@ -55,14 +55,14 @@ public final class BackupEndpoints {
                         (_, options) -> backups.abandonRestore(options)));
     }
 
-    private static @Nullable BackupSchedule readSchedule(Parameters parameters) {
+    private static BackupSchedule.@Nullable Request readSchedule(Parameters parameters) {
         if (Stream.of(INTERVAL_SECONDS, OFFSET_SECONDS, KEEP_COUNT).allMatch(field -> parameters.find(field) == null)) {
             return null;
         }
-        return new BackupSchedule(
+        return new BackupSchedule.Request(
                 parameters.require(INTERVAL_SECONDS),
                 parameters.getOrDefault(OFFSET_SECONDS, 0),
-                parameters.getOrDefault(KEEP_COUNT, BackupSchedule.DEFAULT_KEEP_COUNT));
+                parameters.find(KEEP_COUNT));
     }
 
     private static RestoreOptions readRestoreOptions(Parameters parameters) {
