@@ -126,7 +126,7 @@ public final class BulkImport {
             findSources(list, paths);
             List<List<Source>> sets = isInOrder ? list.getSourcesByArgument() : List.of(sources);
             if (!settings.columns().rules().isEmpty()) {
-                importRows(incrementDirectory);
+                importRows(isInOrder, incrementDirectory);
                 return;
             }
             boolean isOneReplace = isOneReplace();
@@ -149,7 +149,8 @@ public final class BulkImport {
     }
 
     /** Profiles and events are one request, since a user's last row decides, or all of its rows are summed. */
-    private void importRows(@Nullable Path incrementDirectory) throws IOException, InterruptedException {
+    private void importRows(boolean isInOrder, @Nullable Path incrementDirectory)
+            throws IOException, InterruptedException {
         TableColumns columns = settings.columns();
         boolean isRepeatable = sources.stream().allMatch(Source::isRepeatable);
         // A node writes a replace or sums only after the whole input.
@@ -157,6 +158,11 @@ public final class BulkImport {
             new InputCheck(settings, client.getIdType(), 0)
                     .checkSets(sources.stream().map(List::of).toList());
             isChecked = true;
+        }
+        if (!isInOrder
+                && (columns.rules().upserts() || !columns.rules().valueColumns().isEmpty())) {
+            new InputCheck(settings, client.getIdType(), Runtime.getRuntime().maxMemory() / 4)
+                    .checkArgumentOrder(sources);
         }
         PendingIncrement increment = incrementDirectory == null
                 ? null

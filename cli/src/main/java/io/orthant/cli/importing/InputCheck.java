@@ -93,6 +93,13 @@ final class InputCheck {
         }
     }
 
+    /** Runs {@link ArgumentOrderCheck}. Several sources must be repeatable. */
+    void checkArgumentOrder(List<Source> sources) {
+        new ArgumentOrderCheck(
+                        sources, (source, consumer) -> readUpdates(source, false, true, consumer), maxRemovalBytes)
+                .checkOrder();
+    }
+
     private void checkSet(List<Source> set, boolean hasSeveralSources) throws InterruptedException {
         RemovedPairs removals = new RemovedPairs(0, 1, set.size() > 1 ? maxRemovalBytes : 0);
         Set<Source> removers = ConcurrentHashMap.newKeySet();

@@ -15,7 +15,7 @@ import java.util.Map;
  */
 final class RemovedPairs {
     /** A slot of 12 bytes in a table that is a quarter full after it has grown, and the old table. */
-    private static final int PAIR_BYTES = 72;
+    static final int PAIR_BYTES = 72;
 
     private static final int TAG_BYTES = 512;
 
@@ -64,7 +64,7 @@ final class RemovedPairs {
         while (userIds.next()) {
             userIds.forEachId(userId -> {
                 long key = computeKey(userId);
-                if (Long.remainderUnsigned(key >>> Integer.SIZE, partitionCount) != partitionIndex) {
+                if (computePartition(key, partitionCount) != partitionIndex) {
                     return;
                 }
                 byteCount += PAIR_BYTES;
@@ -105,12 +105,16 @@ final class RemovedPairs {
     }
 
     /** A bijection that spreads IDs with any stride, since the map's own hash function only folds the halves. */
-    private static long computeKey(long userId) {
+    static long computeKey(long userId) {
         long product = userId * 0x9E3779B97F4A7C15L;
         return (product ^ product >>> Integer.SIZE) * 0x9E3779B97F4A7C15L;
     }
 
-    private static String describeUser(IdSet.Cursor chunk, long userId) {
+    static long computePartition(long key, int partitionCount) {
+        return Long.remainderUnsigned(key >>> Integer.SIZE, partitionCount);
+    }
+
+    static String describeUser(IdSet.Cursor chunk, long userId) {
         return !chunk.hasStrings()
                 ? Long.toString(userId)
                 : chunk.readStrings().stream()

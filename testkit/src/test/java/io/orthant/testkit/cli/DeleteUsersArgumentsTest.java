@@ -77,6 +77,31 @@ class DeleteUsersArgumentsTest {
     }
 
     @Test
+    void readsEveryFileOfAPatternAndStandardInput() throws IOException {
+        shell.runScript("""
+                echo ann >1.txt; echo bob >2.txt
+                echo eve | "$ORTHANT" delete-users kim --file *.txt -
+                """);
+
+        assertThat(String.join("", deletions))
+                .contains("ann", "bob", "eve", "kim")
+                .doesNotContain("txt");
+    }
+
+    @Test
+    void refusesAnIdThatCouldNameAnInput() throws IOException {
+        shell.runScript("echo ann >erasures");
+
+        for (String argument : List.of("-", "erasures", "missing/*.csv")) {
+            assertThat(shell.tryOrthant("delete-users", argument).exitCode()).isEqualTo(2);
+        }
+        assertThat(deletions).isEmpty();
+
+        shell.runOrthant("delete-users", "bob", "--", "erasures");
+        assertThat(deletions).singleElement().asString().contains("bob", "erasures");
+    }
+
+    @Test
     void failureCoversTheUnsentIds() throws IOException {
         String output = shell.runScript("""
                 seq -f unavailable-%g 100001 >ids

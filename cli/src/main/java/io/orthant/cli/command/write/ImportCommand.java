@@ -13,6 +13,7 @@ import io.orthant.client.api.ImportFormat;
 import io.orthant.client.api.ReplacedPrefix;
 import io.orthant.client.api.TableColumns;
 import io.orthant.client.api.UserMatches;
+import io.orthant.server.storage.Storage;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -119,7 +120,7 @@ public final class ImportCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException, InterruptedException {
-        try (ObjectDownloads downloads = new ObjectDownloads()) {
+        try (ObjectDownloads downloads = new ObjectDownloads(Storage::open)) {
             try {
                 return runImport(downloads);
             } catch (RuntimeException e) {
@@ -176,7 +177,7 @@ public final class ImportCommand implements Callable<Integer> {
             if (lacksMode) {
                 AttributeCheck.checkPlainAdd(client, columns);
             }
-            List<Path> paths = downloads.resolveArguments(arguments, System.err::println);
+            List<Path> paths = downloads.resolveArguments(arguments, System.err::println, warnings);
             BulkImport bulkImport = new BulkImport(client, settings, warnings);
             Supplier<String> progress = () -> replace == null
                     ? describe(bulkImport.getProgress())

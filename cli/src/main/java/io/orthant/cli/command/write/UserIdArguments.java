@@ -15,15 +15,18 @@ import java.io.InputStream;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.zip.ZipException;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
 
-/** The user IDs of a command, from its arguments and a file. */
+/** The user IDs of a command, from its arguments and files. */
 final class UserIdArguments {
     /** A tenth of the limit of one request. */
     private static final int IDS_PER_REQUEST = 100_000;
@@ -38,22 +41,27 @@ final class UserIdArguments {
 
     @Option(
             names = "--file",
+            arity = "1..*",
             paramLabel = "FILE",
-            description = "A UTF-8 file with one ID per line, or a table with a user_id column.")
-    private @Nullable Path file;
+            description = "UTF-8 files with one ID per line, tables with a user_id column, or - for standard input.")
+    private List<Path> files = new ArrayList<>();
+
+    @Spec(Spec.Target.MIXEE)
+    private @Nullable CommandSpec command;
 
     /** Passes the IDs to {@code sender} in parts, and returns its responses. All input is validated before the first part. */
     <T> List<T> sendUserIds(
             ConnectionOptions connection, TableReader reader, BiFunction<OrthantClient, List<String>, T> sender)
             throws IOException {
-        if (arguments.isEmpty() && file == null) {
+        if (arguments.isEmpty() && files.isEmpty()) {
             throw new IllegalArgumentException("pass user IDs or --file");
         }
+        checkArgumentsNameNoInput();
         try (OrthantClient client = connection.connect()) {
             IdScheme scheme = IdScheme.of(client.getIdType());
             List<IdSet> parts = new ArrayList<>();
             parts.add(parseArguments(scheme));
-            if (file != null) {
+            for (Path file : files) {
                 readUserIds(file, reader, scheme, parts::add);
             }
             long idCount = parts.stream().mapToLong(IdSet::getCardinality).sum();
@@ -73,6 +81,20 @@ final class UserIdArguments {
                 sentCount.addAndGet(texts.size());
             }));
             return responses;
+        }
+    }
+
+    /** Any text is a string ID, so the name of an input would pass for an unknown user. */
+    private void checkArgumentsNameNoInput() {
+        List<String> commandLine =
+                Objects.requireNonNull(command).commandLine().getParseResult().originalArgs();
+        int delimiterIndex = commandLine.indexOf("--");
+        int literalCount = delimiterIndex < 0 ? 0 : commandLine.size() - delimiterIndex - 1;
+        for (String argument : arguments.subList(0, Math.max(0, arguments.size() - literalCount))) {
+            if (Source.looksLikeInput(argument)) {
+                throw new IllegalArgumentException("argument " + TagNames.describe(argument)
+                        + " could be a user ID or an input; put --file before inputs, or -- before IDs");
+            }
         }
     }
 

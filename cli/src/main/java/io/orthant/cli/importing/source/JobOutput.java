@@ -4,7 +4,9 @@ import io.orthant.server.ingest.format.IgnoredColumn;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -23,10 +25,15 @@ public final class JobOutput {
 
     private static final Pattern TABLE_LOG_PATH =
             Pattern.compile("(?s)(.*/)?(_delta_log/.*|\\.hoodie/.*|metadata/[^/]*\\.metadata\\.json(\\.gz)?)");
-    private static final Pattern UNCOMMITTED_PATH = Pattern.compile("(?s)(.*/)?_temporary/.*");
+
+    /** A job's directory for unfinished tasks, and the object that marks it in some stores. */
+    static final List<String> TEMPORARY_NAMES = List.of("_temporary", "_temporary_$folder$");
+
     private static final Pattern PARTITION_DIRECTORY = Pattern.compile("([^/=]+)=([^/]*)/");
 
-    private JobOutput() {}
+    private final Set<Path> finishedDirectories = new HashSet<>();
+
+    JobOutput() {}
 
     static boolean isMetadata(String path) {
         return METADATA_PATH.matcher(path).matches();
@@ -39,15 +46,45 @@ public final class JobOutput {
 
     /** @throws IllegalArgumentException if {@code path} shows that the files around it are not the rows of the table */
     static void checkCommitted(String path, String location) {
-        if (UNCOMMITTED_PATH.matcher(path).matches()) {
-            throw new IllegalArgumentException(location
-                    + " is in a _temporary directory, so the job that writes it has failed or is still running");
-        }
+        checkNotTemporary(path, location);
         if (TABLE_LOG_PATH.matcher(path).matches()) {
             throw new IllegalArgumentException(location
                     + " belongs to a Delta, Hudi or Iceberg table, whose files also hold deleted and superseded rows;"
                     + " export the table to plain Parquet or CSV files");
         }
+    }
+
+    /** Also refuses an empty directory, since an object is invisible until its task closes it. */
+    static void checkNotTemporary(String path, String location) {
+        if (Stream.of(path.split("/", -1)).anyMatch(TEMPORARY_NAMES::contains)) {
+            throw new IllegalArgumentException(
+                    location
+                            + " is, or is in, a _temporary directory, so the job that writes it has failed or is still running");
+        }
+    }
+
+    /** The argument may name a part or a partition. A job has its {@code _temporary} directory above its partitions. */
+    void checkJobHasFinished(Path absolutePath, boolean isPart) {
+        Path directory = absolutePath.getParent();
+        if (directory == null || !(isPart || isPartition(directory))) {
+            return;
+        }
+        while (directory != null && finishedDirectories.add(directory)) {
+            for (String name : TEMPORARY_NAMES) {
+                if (Files.exists(directory.resolve(name))) {
+                    checkNotTemporary(name, directory.resolve(name).toString());
+                }
+            }
+            directory = isPartition(directory) ? directory.getParent() : null;
+        }
+    }
+
+    private static boolean isPartition(Path directory) {
+        return isPartitionName(String.valueOf(directory.getFileName()));
+    }
+
+    static boolean isPartitionName(String name) {
+        return PARTITION_DIRECTORY.matcher(name + "/").matches();
     }
 
     /** A shell pattern or a subdirectory, such as Iceberg's {@code data}, passes the files of a table without its log. */

@@ -8,8 +8,10 @@ import io.orthant.client.api.TableColumns;
 import io.orthant.server.ingest.Importer;
 import io.orthant.server.ingest.batch.InvalidImportException;
 import io.orthant.server.ingest.format.ImportBody;
+import io.orthant.server.storage.Storage;
 import java.io.BufferedInputStream;
 import java.io.ByteArrayInputStream;
+import java.io.File;
 import java.io.FilterInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -60,7 +62,7 @@ public record Source(
         T readFile(Path path) throws IOException;
     }
 
-    /** Opens a file or a named pipe, as {@link #openContent} does. */
+    /** Opens a file, a named pipe or {@code -}, as {@link #openContent} does. */
     public static InputStream openFile(Path path) throws IOException {
         return ofPipe(path).openContent(TableColumns.DEFAULT, _ -> {});
     }
@@ -78,7 +80,23 @@ public record Source(
                 () -> Files.newInputStream(file));
     }
 
+    static boolean isStandardInput(Path path) {
+        return path.toString().equals("-");
+    }
+
+    /** Returns whether a command's argument is {@code -}, an existing path, an {@code s3://} URL, or has the extension of an input. */
+    public static boolean looksLikeInput(String argument) {
+        return argument.equals("-")
+                || argument.startsWith(Storage.S3_SCHEME)
+                || new File(argument).exists()
+                || argument.matches("(?is).*\\.(txt|csv|tsv|parquet|gz|zstd?|zip)");
+    }
+
     static Source ofPipe(Path path) {
+        if (isStandardInput(path)) {
+            return new Source(
+                    "standard input", "", 0, false, false, false, null, null, () -> new PipeInputStream(System.in));
+        }
         return new Source(
                 path.toString(),
                 "",
@@ -207,7 +225,7 @@ public record Source(
         return ZSTD_PREFIXES.stream().anyMatch(peekHex(stored)::startsWith);
     }
 
-    private static InputStream decompress(InputStream stored) throws IOException {
+    static InputStream decompress(InputStream stored) throws IOException {
         return isZstd(stored)
                 ? new BufferedInputStream(new ZstdInputStream(stored))
                 : new ImportBody(stored).openContent();
@@ -263,6 +281,7 @@ public record Source(
     /** Parquet's index is at its end, so only a file can be read. */
     private static <T> T readCopy(InputStream content, FileReader<T> reader) throws IOException {
         Path copy = Files.createTempFile("orthant-import", ".parquet");
+        copy.toFile().deleteOnExit();
         try (content;
                 OutputStream output = Files.newOutputStream(copy)) {
             content.transferTo(output);

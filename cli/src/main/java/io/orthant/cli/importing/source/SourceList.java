@@ -1,7 +1,9 @@
 package io.orthant.cli.importing.source;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.orthant.bitmap.expression.TagNames;
 import io.orthant.bitmap.ids.RoaringLayout;
-import io.orthant.client.PipeInputStream;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.InputStream;
@@ -12,7 +14,10 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
@@ -26,6 +31,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Expands files, directories, zip archives and {@code -} into sources, and keeps the archives open. */
 public final class SourceList implements Closeable {
+    /** The order of the files in a directory or an archive. Runs of digits compare as numbers, so {@code day=9} precedes {@code day=10}. */
+    public static final Comparator<String> NAME_ORDER = Comparator.comparing(
+                    (String name) -> name.getBytes(UTF_8), TagNames::compareNaturally)
+            .thenComparing(TagNames.ORDER);
+
     private static final byte[] ZIP_MAGIC = {'P', 'K', 3, 4};
 
     private final List<Source> sources = new ArrayList<>();
@@ -33,6 +43,11 @@ public final class SourceList implements Closeable {
     private final List<Path> pipeCopies = new ArrayList<>();
     private final List<ZipFile> archives = new ArrayList<>();
     private final CommitLogs commitLogs = new CommitLogs();
+    private final JobOutput jobOutput = new JobOutput();
+
+    /** The real paths of the sources of a sum, each with the name of its zip entry. */
+    private final Set<Map.Entry<Path, String>> summedFiles = new HashSet<>();
+
     private final Consumer<String> warnings;
     private final ImportSettings settings;
     private @Nullable Source firstEmptyPart;
@@ -59,6 +74,7 @@ public final class SourceList implements Closeable {
     public void addPaths(List<Path> paths) throws IOException {
         for (Path path : paths) {
             int startIndex = sources.size();
+            JobOutput.checkNotTemporary(String.valueOf(path.getFileName()), path.toString());
             if (paths.size() == 1 || !Files.exists(path) || !isMetadata(path)) {
                 add(path, false);
             }
@@ -79,6 +95,9 @@ public final class SourceList implements Closeable {
             sources.addAll(argumentSources);
         }
         sourcesByArgument.removeIf(List::isEmpty);
+        if (sources.size() > 1 && settings.columns().rules().hasSums()) {
+            SourceCopies.checkNoCopies(sources, settings.columns());
+        }
     }
 
     private boolean skipManifest(Source source, Set<String> fileNames) {
@@ -107,14 +126,13 @@ public final class SourceList implements Closeable {
     }
 
     private void add(Path path, boolean isInDirectory) throws IOException {
-        if (path.toString().equals("-")) {
-            sources.add(new Source(
-                    "standard input", "", 0, false, false, false, null, null, () -> new PipeInputStream(System.in)));
+        if (Source.isStandardInput(path)) {
+            sources.add(Source.ofPipe(path));
         } else if (Files.isDirectory(path)) {
             try (Stream<Path> files = Files.walk(path, FileVisitOption.FOLLOW_LINKS)) {
-                for (Path file : files.filter(file -> !Files.isDirectory(file))
-                        .sorted()
-                        .filter(file -> isDataFile(path.relativize(file).toString(), file.toString()))
+                for (Path file : files.sorted(Comparator.comparing(Path::toString, NAME_ORDER))
+                        .filter(file ->
+                                isDataFile(path.relativize(file).toString(), Files.isDirectory(file), file.toString()))
                         .toList()) {
                     add(file, true);
                 }
@@ -127,19 +145,22 @@ public final class SourceList implements Closeable {
             addArchive(path);
         } else {
             Set<Path> absolutePaths = SymbolicLinks.listPaths(path);
+            String fileName = String.valueOf(path.getFileName());
+            boolean isPart = isInDirectory || JobOutput.isPartName(fileName);
             for (Path absolutePath : absolutePaths) {
                 JobOutput.checkNotInTable(absolutePath, describeLocation(path.toString(), absolutePath.toString()));
                 commitLogs.inspectFile(absolutePath, path.toString());
+                jobOutput.checkJobHasFinished(absolutePath, isPart);
             }
-            String fileName = String.valueOf(path.getFileName());
             addFile(
                     absolutePaths.stream().map(Path::toString).toList(),
-                    Source.ofFile(path.toString(), fileName, path, isInDirectory || JobOutput.isPartName(fileName)));
+                    Map.entry(path.toRealPath(), ""),
+                    Source.ofFile(path.toString(), fileName, path, isPart));
         }
     }
 
     /** Checks {@code absolutePaths}, because the argument may name a partition, a file in it or a link to these, instead of the table. */
-    private void addFile(List<String> absolutePaths, Source source) {
+    private void addFile(List<String> absolutePaths, Map.Entry<Path, String> identity, Source source) {
         absolutePaths.forEach(path -> JobOutput.checkCommitted(path, describeLocation(source.location(), path)));
         if (JobOutput.isPartName(source.fileName()) && settings.isEmptyPart(source)) {
             firstEmptyPart = firstEmptyPart == null ? source : firstEmptyPart;
@@ -155,6 +176,11 @@ public final class SourceList implements Closeable {
             }
         }
         settings.checkFileName(source);
+        // Only a sum changes if it reads a file again. Otherwise a second name may give a second tag.
+        if (settings.columns().rules().hasSums() && !summedFiles.add(identity)) {
+            warnings.accept("skipping " + source.location() + ", since another path to this file is in the input");
+            return;
+        }
         sources.add(source);
     }
 
@@ -185,13 +211,24 @@ public final class SourceList implements Closeable {
         }
         Set<Path> absolutePaths = SymbolicLinks.listPaths(path);
         List<? extends ZipEntry> entries = archive.stream()
-                .filter(entry -> !entry.isDirectory() && isDataFile(entry.getName(), path + ":" + entry.getName()))
+                .sorted(Comparator.comparing(ZipEntry::getName, NAME_ORDER))
+                .filter(entry -> isDataFile(entry.getName(), entry.isDirectory(), path + ":" + entry.getName()))
                 .toList();
+        Set<String> names = new HashSet<>();
+        for (ZipEntry entry : entries) {
+            // ZipFile opens an entry by its name.
+            if (!names.add(entry.getName())) {
+                throw new IllegalArgumentException(
+                        path + " has two entries named " + entry.getName() + "; create the archive anew");
+            }
+        }
+        Path realPath = path.toRealPath();
         commitLogs.inspectArchive(path, archive, entries);
         entries.forEach(entry -> addFile(
                 absolutePaths.stream()
                         .map(absolutePath -> absolutePath + "/" + entry.getName())
                         .toList(),
+                Map.entry(realPath, entry.getName()),
                 new Source(
                         path + ":" + entry.getName(),
                         entry.getName().substring(entry.getName().lastIndexOf('/') + 1),
@@ -218,7 +255,11 @@ public final class SourceList implements Closeable {
         };
     }
 
-    private boolean isDataFile(String relativePath, String location) {
+    private boolean isDataFile(String relativePath, boolean isDirectory, String location) {
+        if (isDirectory) {
+            JobOutput.checkNotTemporary(relativePath, location);
+            return false;
+        }
         JobOutput.checkCommitted(relativePath, location);
         boolean isHidden = relativePath.matches("(?s)(.*/)?\\.[^./].*");
         // Hadoop writes a hidden checksum file beside each part file.

@@ -3,13 +3,17 @@ package io.orthant.cli.importing.source;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.orthant.client.api.RowRules;
 import io.orthant.client.api.TableColumns;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.zip.GZIPOutputStream;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipOutputStream;
 import org.junit.jupiter.api.Test;
@@ -20,6 +24,15 @@ import org.junit.jupiter.params.provider.CsvSource;
 class SourceListTest {
     private static final ImportSettings SETTINGS =
             new ImportSettings(null, "tag", "", TableColumns.DEFAULT, false, false, 8);
+    private static final ImportSettings SUMS = new ImportSettings(
+            null,
+            null,
+            "",
+            TableColumns.DEFAULT.withRules(RowRules.ofEvents("views:{section}", null, true)),
+            false,
+            false,
+            8);
+    private static final String EVENTS = "user_id,section\n1,ski\n";
     private static final String ADDS = "user_id\n1\n";
 
     @TempDir
@@ -109,9 +122,76 @@ class SourceListTest {
         assertThat(listFileNames(SETTINGS, cities)).hasSize(3);
     }
 
-    private static List<String> listFileNames(ImportSettings settings, Path path) throws IOException {
+    @Test
+    void ordersDirectoriesAndArchivesByTheNumbersInTheirNames() throws IOException {
+        List<Path> files = new ArrayList<>();
+        for (int day : List.of(10, 2, 9, 1)) {
+            files.add(writeFile("changes/day=" + day + "/" + day + ".csv", ADDS));
+        }
+
+        for (Path path : List.of(directory.resolve("changes"), writeArchive("changes.zip", files))) {
+            assertThat(listFileNames(SETTINGS, path)).containsExactly("1.csv", "2.csv", "9.csv", "10.csv");
+        }
+    }
+
+    @Test
+    void aSumReadsAFileOnceWhateverLeadsToIt() throws IOException {
+        Path file = writeFile("orders/09/orders.csv", EVENTS);
+        Path orders = directory.resolve("orders");
+        Files.createSymbolicLink(orders.resolve("latest"), file.getParent());
+        Path archive = writeArchive("other.zip", List.of(writeFile("other.csv", EVENTS + "2,golf\n")));
+
+        assertThat(listFileNames(SUMS, orders, file.getParent(), archive, file, archive))
+                .containsExactly("orders.csv", "other.csv");
+        assertThat(listFileNames(SETTINGS, orders)).hasSize(2);
+    }
+
+    @Test
+    void aSumRefusesACopy() throws IOException {
+        String rows = EVENTS + "2,golf\n".repeat(10_000);
+        Path file = writeFile("orders.csv", rows);
+        Path compressed = directory.resolve("orders.csv.gz");
+        try (OutputStream output = new GZIPOutputStream(Files.newOutputStream(compressed))) {
+            Files.copy(file, output);
+        }
+
+        for (Path copy :
+                List.of(compressed, writeFile("orders (1).csv", rows), writeArchive("orders.zip", List.of(file)))) {
+            assertThatThrownBy(() -> listFileNames(SUMS, file, copy)).hasMessageContaining("the same content");
+        }
+        assertThat(listFileNames(SUMS, file, writeFile("longer.csv", rows + "3,ski\n")))
+                .hasSize(2);
+    }
+
+    @Test
+    void aSumAcceptsEqualPartsOfAJobAndEqualFilesWithoutRows() throws IOException {
+        writeFile("views/part-00000.csv", EVENTS);
+        writeFile("views/part-00001.csv", EVENTS);
+        writeFile("views/sunday.csv", "user_id,section\n");
+        writeFile("views/monday.csv", "user_id,section\n");
+
+        assertThat(listFileNames(SUMS, directory.resolve("views"))).hasSize(4);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"_temporary, true", "_temporary_$folder$, false"})
+    void refusesThePartsOfAJobWhoseTemporaryDirectoryIsEmpty(String name, boolean isDirectory) throws IOException {
+        Path part = writeFile("export/day=1/part-00000.csv", ADDS);
+        Path other = writeFile("export/other/part-00000.csv", ADDS);
+        Path marker = isDirectory
+                ? Files.createDirectory(directory.resolve("export/" + name))
+                : writeFile("export/" + name, "");
+
+        for (Path path : List.of(marker.getParent(), part.getParent(), part)) {
+            assertThatThrownBy(() -> listFileNames(SETTINGS, path)).hasMessageContaining("still running");
+        }
+        assertThatThrownBy(() -> listFileNames(SETTINGS, other, marker)).hasMessageContaining("still running");
+        assertThat(listFileNames(SETTINGS, other)).hasSize(1);
+    }
+
+    private static List<String> listFileNames(ImportSettings settings, Path... paths) throws IOException {
         try (SourceList list = new SourceList(settings, _ -> {})) {
-            list.addPaths(List.of(path));
+            list.addPaths(List.of(paths));
             return list.getSources().stream().map(Source::fileName).toList();
         }
     }
