@@ -209,6 +209,7 @@
           <forkCount>${test.forkCount}</forkCount>
           <environmentVariables>
             <ORTHANT_WARM_UP>0</ORTHANT_WARM_UP>
+            <ORTHANT_POISON_MEMORY>1</ORTHANT_POISON_MEMORY>
             <AWS_EC2_METADATA_DISABLED>true</AWS_EC2_METADATA_DISABLED>
           </environmentVariables>
           <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>

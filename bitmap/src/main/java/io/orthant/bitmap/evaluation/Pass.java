@@ -61,7 +61,10 @@ final class Pass {
         return offset < 0 ? toTile : fromTile + offset - offset % spanTiles;
     }
 
-    /** Returns an operation that writes the {@link Node#writePartialResult partial result} of {@code node} to {@code register}. */
+    /**
+     * Returns an operation that writes the {@link Node#writePartialResult partial result} of {@code node} to {@code register}. It clears
+     * the spans without rows of the interval, since a driver probes the register in any tile of the pass.
+     */
     Operation startWriting(Node node, Operand register) {
         node.prepareScans();
         int[] nextTile = {fromTile};
@@ -71,7 +74,15 @@ final class Pass {
             workspace.prefetcher.loadExtents();
             node.writePartialResult(register, tile, getSpanEnd(tile));
             nextTile[0] = findNextSpan(tile);
+            clearTiles(register, getSpanEnd(tile), Math.min(toTile, nextTile[0]));
             return nextTile[0] < toTile;
         };
+    }
+
+    private void clearTiles(Operand register, int firstTile, int endTile) {
+        for (int digit = 0; digit < register.count && firstTile < endTile; digit++) {
+            Bitsets.clear(register.getBitset(firstTile) + digit * register.getDigitStride(), endTile - firstTile);
+            workspace.cost += (endTile - firstTile) * Costs.SCRATCH_TILE;
+        }
     }
 }

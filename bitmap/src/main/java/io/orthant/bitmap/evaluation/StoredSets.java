@@ -3,7 +3,6 @@ package io.orthant.bitmap.evaluation;
 import io.orthant.bitmap.expression.Expression;
 import io.orthant.bitmap.kernel.BitCodes;
 import io.orthant.bitmap.memory.NativeHeap;
-import io.orthant.bitmap.names.TagDictionary;
 import io.orthant.bitmap.names.TagSelection;
 import io.orthant.bitmap.storage.EditCursor;
 import io.orthant.bitmap.storage.EditPosition;
@@ -19,6 +18,7 @@ import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.IntFunction;
 import java.util.function.LongFunction;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -296,13 +296,11 @@ public final class StoredSets implements AutoCloseable {
             if (matched != null && matched.selection.equals(selection)) {
                 return matched.blocks;
             }
-            TagDictionary dictionary = version.getTagDictionary();
-            try (TagDictionary.Pin _ = dictionary.pinIds()) {
-                if (!dictionary.selectTags(matcher).equals(selection)) {
-                    return TagBlocks.ofList(selection.toIds());
-                }
-                matched = new MatchedBlocks(selection, TagBlocks.ofSelection(dictionary, selection));
+            IntFunction<byte[]> namesById = version.getTagDictionary().findSelectedNames(matcher, selection);
+            if (namesById == null) {
+                return TagBlocks.ofList(selection.toIds());
             }
+            matched = new MatchedBlocks(selection, TagBlocks.ofSelection(selection, namesById));
             long byteCount = BYTES_PER_MATCHER + (long) selection.getTagCount() * BYTES_PER_MATCHED_TAG;
             if (blocksBytes.addAndGet(byteCount) > MAX_BLOCKS_BYTES) {
                 blocksByMatcher.clear();

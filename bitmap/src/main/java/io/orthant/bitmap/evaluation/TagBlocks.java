@@ -1,10 +1,10 @@
 package io.orthant.bitmap.evaluation;
 
 import io.orthant.bitmap.expression.TagNames;
-import io.orthant.bitmap.names.TagDictionary;
 import io.orthant.bitmap.names.TagSelection;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.function.IntFunction;
 
 /**
  * A list of tags and its <em>blocks</em>: the nested sublists that are candidates for {@link StoredSets}. Block 0 is the whole list, and
@@ -50,19 +50,19 @@ final class TagBlocks {
         return blocks;
     }
 
-    /** The caller must hold a pin of {@code dictionary} since before it has made {@code selection}, which has at least two tags. */
-    static TagBlocks ofSelection(TagDictionary dictionary, TagSelection selection) {
+    /** {@code selection} must have at least two tags. */
+    static TagBlocks ofSelection(TagSelection selection, IntFunction<byte[]> namesById) {
         int[] tagIds = Arrays.stream(selection.toIds())
                 .boxed()
-                .sorted(Comparator.comparing(dictionary::getName, TagNames::compareNaturally))
+                .sorted(Comparator.comparing(namesById::apply, TagNames::compareNaturally))
                 .mapToInt(Integer::intValue)
                 .toArray();
         int[] priorities = new int[tagIds.length + 1];
         Arrays.setAll(
                 priorities,
                 index -> index < tagIds.length
-                        ? computePriority(dictionary.getName(tagIds[index]), 0)
-                        : computePriority(dictionary.getName(tagIds[index - 1]), 1));
+                        ? computePriority(namesById.apply(tagIds[index]), 0)
+                        : computePriority(namesById.apply(tagIds[index - 1]), 1));
         TagBlocks blocks = new TagBlocks(tagIds, tagIds.length);
         blocks.addBlocks(priorities, 0, tagIds.length);
         return blocks;

@@ -6,6 +6,7 @@ import io.orthant.bitmap.kernel.FusedPass;
 import io.orthant.bitmap.kernel.Prefetcher;
 import io.orthant.bitmap.kernel.RowLists;
 import io.orthant.bitmap.memory.MemoryAccount;
+import io.orthant.bitmap.memory.MemoryPoison;
 import io.orthant.bitmap.memory.Scratch;
 import io.orthant.bitmap.names.SelectionScan;
 import io.orthant.bitmap.names.TagDictionary;
@@ -159,7 +160,10 @@ final class Workspace implements MemoryAccount {
     }
 
     void addRegister(Register register) {
-        addResource(() -> freeRegisters.add(register));
+        addResource(() -> {
+            MemoryPoison.fillMemory(register.address, register.byteCount);
+            freeRegisters.add(register);
+        });
     }
 
     void addResource(Runnable releaseAction) {

@@ -61,6 +61,7 @@ public final class NativeHeap implements AutoCloseable {
                 block = allocator.allocateInNewRegion(region, byteCount);
             }
         }
+        MemoryPoison.fillMemory(block, byteCount);
         Native.putInt(block + REFERENCE_COUNT_OFFSET, 1);
         return block;
     }
@@ -92,6 +93,7 @@ public final class NativeHeap implements AutoCloseable {
     public void release(long block, LongConsumer destructor) {
         if (!isClosed && changeReferenceCount(block, -1) == 0) {
             destructor.accept(block);
+            MemoryPoison.fillMemory(block, getCapacity(block));
             synchronized (this) {
                 allocator.free(block);
             }

@@ -28,6 +28,7 @@ public final class NativeSegment {
     private NativeSegment(long address, long byteCount) {
         this.address = address;
         this.byteCount = byteCount;
+        MemoryPoison.fillMemory(address, byteCount);
         deallocator = CLEANER.register(this, () -> Regions.free(address, byteCount));
     }
 
@@ -61,6 +62,7 @@ public final class NativeSegment {
 
     /** The caller must not use the segment afterwards. */
     public void release() {
+        MemoryPoison.fillMemory(address, byteCount);
         if (byteCount > MAX_POOLED_BYTES / 2) {
             deallocator.clean();
             return;

@@ -53,15 +53,30 @@ public final class Scratch {
 
     /** Releases what was allocated since {@link #getPosition} returned {@code earlierPosition}. */
     public void releaseTo(long earlierPosition) {
+        if (MemoryPoison.IS_ENABLED) {
+            poisonSince(earlierPosition);
+        }
         position = earlierPosition;
     }
 
     /** Releases everything, and forgets the account. */
     public void releaseAll(boolean keepsFirstSegment) {
-        position = 0;
+        releaseTo(0);
         releaseSegments(1);
         account = MemoryAccount.UNLIMITED;
         releaseSegments(keepsFirstSegment ? 1 : 0);
+    }
+
+    private void poisonSince(long earlierPosition) {
+        int lastIndex = (int) (position >>> Integer.SIZE);
+        long fromOffset = (int) earlierPosition;
+        for (int index = (int) (earlierPosition >>> Integer.SIZE);
+                index <= lastIndex && index < segments.size();
+                index++, fromOffset = 0) {
+            NativeSegment segment = segments.get(index);
+            long toOffset = index == lastIndex ? (int) position : segment.getByteCount();
+            MemoryPoison.fillMemory(segment.getAddress() + fromOffset, toOffset - fromOffset);
+        }
     }
 
     private void releaseSegments(int keptCount) {

@@ -5,6 +5,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -109,6 +110,15 @@ public final class TagDictionary {
     /** Returns the tags that {@code matcher} stands for. While they are unchanged, the result is usually the same instance. */
     public TagSelection selectTags(Expression.TagMatcher matcher) {
         return startScan(matcher).finish();
+    }
+
+    /**
+     * Returns the name of each ID of {@code selection}, or null unless that is the current result of {@link #selectTags} for {@code
+     * matcher}. A selection includes unused names, which {@link #getName} may lose at any time. The result keeps them.
+     */
+    public @Nullable IntFunction<byte[]> findSelectedNames(Expression.TagMatcher matcher, TagSelection selection) {
+        NameTable current = table;
+        return current.selections.startScan(matcher).finish().equals(selection) ? current::getName : null;
     }
 
     /** Like {@link #selectTags}, in steps. The caller must retain its version until it has used the result. */

@@ -48,6 +48,7 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -138,18 +139,36 @@ class TagVersionsInReadsTest {
     @Test
     void aHalfSwitchedReplaceAddsItsUsersInAllRanges() {
         startCluster(false);
-        UpdateBatch members = new UpdateBatch.Builder()
-                .append(UpdateBatch.Kind.ADD, "created", IdSet.of(listIds(10, 15)))
-                .build();
-        simulation.awaitResult(entry.tags()
-                .beginReplacement(TagSet.ofName("created"), WRITE)
-                .thenCompose(replacement -> replacement.addMembers(members)));
+        stageReplaceWithNewUsers();
         assertThat(countUsers("NOT old")).isEqualTo(8);
         switchOneRange(1);
 
         assertThat(countUsers("NOT old")).isEqualTo(28);
         assertThat(simulation.awaitResult(queries.count("created", LAST_RANGE)).count())
                 .isEqualTo(5);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"ALL, 32", "NOT old, 28", "SUM(old) < 1, 28"})
+    void theBaseOfABreakdownHasTheUsersOfAHalfSwitchedReplaceInAllRanges(String base, long expectedCount) {
+        startCluster(false);
+        stageReplaceWithNewUsers();
+        switchOneRange(1);
+
+        TagSelection selection = new TagSelection("ne", null, null, base, TagSelection.Sort.INDEX, 0);
+        assertThat(simulation
+                        .awaitResult(queries.computeBreakdown("old", selection, EVERYWHERE))
+                        .baseCount())
+                .isEqualTo(expectedCount);
+    }
+
+    private void stageReplaceWithNewUsers() {
+        UpdateBatch members = new UpdateBatch.Builder()
+                .append(UpdateBatch.Kind.ADD, "created", IdSet.of(listIds(10, 15)))
+                .build();
+        simulation.awaitResult(entry.tags()
+                .beginReplacement(TagSet.ofName("created"), WRITE)
+                .thenCompose(replacement -> replacement.addMembers(members)));
     }
 
     @ParameterizedTest

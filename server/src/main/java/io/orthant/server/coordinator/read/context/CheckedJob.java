@@ -1,6 +1,7 @@
 package io.orthant.server.coordinator.read.context;
 
 import io.orthant.bitmap.IdInterval;
+import io.orthant.bitmap.evaluation.Plan;
 import io.orthant.bitmap.expression.Expression;
 import io.orthant.bitmap.expression.ExpressionExpander;
 import io.orthant.bitmap.expression.ExpressionParser;
@@ -23,6 +24,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -99,8 +101,20 @@ public record CheckedJob(Job job, List<Operand> operands, CheckedDays days, Cost
                 texts.stream().map(ExpressionParser::parse).toList();
         List<Operand> operands = Operand.listAll(expressions);
         CheckedDays days = CheckedDays.of(operands);
-        Job job = new Job(computation, operands.size() + days.dayCount());
+        Job job = new Job(declareKnownUsers(computation, expressions), operands.size() + days.dayCount());
         return new CheckedJob(job, operands, days, CostClass.selectBySize(job.getValueCount(), textLength));
+    }
+
+    /** Evaluators compile only the first expression of a check, so it must read the known users if any of {@code expressions} does. */
+    private static Computation declareKnownUsers(Computation computation, List<Expression> expressions) {
+        return computation instanceof Computation.CheckTags(List<String> texts, String listedPrefix)
+                        && expressions.stream()
+                                .skip(1)
+                                .anyMatch(expression -> !(expression instanceof Expression.Tag)
+                                        && Plan.compile(expression).readsKnownUsers())
+                ? new Computation.CheckTags(
+                        Stream.concat(Stream.of("ALL"), texts.stream()).toList(), listedPrefix)
+                : computation;
     }
 
     public CheckedJob withoutCheck() {

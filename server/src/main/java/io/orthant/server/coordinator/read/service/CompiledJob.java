@@ -59,7 +59,8 @@ final class CompiledJob {
                         .map(expression ->
                                 Plan.compile(expression, name -> keysByName.computeIfAbsent(name, TagKey::of)))
                         .toList();
-        // A job without values may pin the versions for a breakdown, whose audience is its first expression.
+        // A job without values may pin versions for later requests. Its first expression reads the known users if any
+        // of those does.
         readsKnownUsers = plans.isEmpty()
                 ? !expressions.isEmpty() && Plan.compile(expressions.getFirst()).readsKnownUsers()
                 : plans.stream().anyMatch(Plan::readsKnownUsers);
