@@ -861,6 +861,7 @@ paths:
                   required: [user_ids]
                   properties:
                     user_ids: { type: array, maxItems: 1000000, items: { $ref: "#/components/schemas/UserId" } }
+                    omit_suppressed: { type: boolean, default: false, description: "Omits suppressed users, which an advance of a stream skips." }
       responses:
         "200":
           description: Success.
@@ -888,6 +889,7 @@ paths:
                   properties:
                     changes: { type: array, minItems: 1, items: { $ref: "#/components/schemas/StreamChange" } }
                     updates: { type: array, items: { $ref: "#/components/schemas/Update" } }
+                    from_stream: { type: string, description: "Only with reads: returns one page, from this stream on. The first page starts at the empty name." }
       responses:
         "200":
           description: The positions of the streams that were read or advanced, in the ranges that got the request.
@@ -898,6 +900,7 @@ paths:
                 required: [segments]
                 properties:
                   segments: { type: array, items: { $ref: "#/components/schemas/StreamSegment" } }
+                  next_stream: { type: string, description: The `from_stream` of the next page. The last page has none. }
                   overflows: { $ref: "#/components/schemas/Overflows" }
         default: { $ref: "#/components/responses/Problem" }
 

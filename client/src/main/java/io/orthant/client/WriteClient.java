@@ -13,6 +13,7 @@ import io.orthant.client.api.ImportResponse;
 import io.orthant.client.api.Json;
 import io.orthant.client.api.QueryOptions;
 import io.orthant.client.api.StreamChange;
+import io.orthant.client.api.StreamSegment;
 import io.orthant.client.api.StreamsResponse;
 import io.orthant.client.api.UnknownUsersResponse;
 import io.orthant.client.api.UnsuppressResponse;
@@ -23,6 +24,7 @@ import java.io.InputStream;
 import java.time.Duration;
 import java.time.LocalDate;
 import java.time.ZoneId;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -92,9 +94,35 @@ public abstract sealed class WriteClient extends QueryClient permits OrthantClie
      * ranges that they affect, and each applies both or neither. Completes with the positions that those ranges then store.
      */
     public CompletableFuture<StreamsResponse> changeStreamsAsync(List<StreamChange> changes, List<Update> updates) {
+        if (!updates.isEmpty() || changes.stream().anyMatch(change -> change.op() != StreamChange.Op.READ)) {
+            return sendStreamChanges(changes, updates, null);
+        }
+        // During an upgrade, a node of release 0.4.0 refuses from_stream.
+        return readStreamPages(changes, "", new ArrayList<>())
+                .exceptionallyCompose(failure -> OrthantException.from(failure).getCode() == ErrorCode.INVALID_REQUEST
+                        ? sendStreamChanges(changes, updates, null)
+                        : CompletableFuture.failedFuture(failure));
+    }
+
+    private CompletableFuture<StreamsResponse> readStreamPages(
+            List<StreamChange> reads, String fromStream, List<StreamSegment> segments) {
+        return sendStreamChanges(reads, List.of(), fromStream).thenCompose(page -> {
+            segments.addAll(page.segments());
+            String nextStream = page.nextStream();
+            return nextStream == null
+                    ? CompletableFuture.completedFuture(new StreamsResponse(segments, null))
+                    : readStreamPages(reads, nextStream, segments);
+        });
+    }
+
+    private CompletableFuture<StreamsResponse> sendStreamChanges(
+            List<StreamChange> changes, List<Update> updates, @Nullable String fromStream) {
         byte[] body = Bodies.encodeObject(roundUpTimeout(Duration.ZERO), json -> {
             json.writeFieldName("changes");
             Json.MAPPER.writeValue(json, changes);
+            if (fromStream != null) {
+                json.writeStringField("from_stream", fromStream);
+            }
             if (!updates.isEmpty()) {
                 Bodies.writeUpdates(json, updates);
             }
@@ -306,12 +334,18 @@ public abstract sealed class WriteClient extends QueryClient permits OrthantClie
     }
 
     public CompletableFuture<List<String>> findUnknownUsersAsync(List<String> userIds) {
+        return findUnknownUsersAsync(userIds, false);
+    }
+
+    /** With {@code omitsSuppressed}, completes with the users for which a range refuses the advance of a stream. */
+    public CompletableFuture<List<String>> findUnknownUsersAsync(List<String> userIds, boolean omitsSuppressed) {
         return Futures.mapResult(
-                scan(
-                        "/v1/users/unknown",
-                        QueryOptions.DEFAULT,
-                        UnknownUsersResponse.class,
-                        json -> Bodies.writeStrings(json, "user_ids", userIds)),
+                scan("/v1/users/unknown", QueryOptions.DEFAULT, UnknownUsersResponse.class, json -> {
+                    Bodies.writeStrings(json, "user_ids", userIds);
+                    if (omitsSuppressed) {
+                        json.writeBooleanField("omit_suppressed", true);
+                    }
+                }),
                 UnknownUsersResponse::userIds);
     }
 

@@ -137,7 +137,7 @@ public final class KafkaIngest {
         UpdateRecords decoder = new UpdateRecords(idScheme, settings.ignoredFields(), columns);
         validator = new RecordValidator(decoder, deadLetters);
         writerServices = new PartitionWriter.Services(
-                sender, topics, validator, idScheme, identity.allowNewUsers() ? null : new UnknownUsers(client));
+                sender, topics, validator, idScheme, new UnknownUsers(client, identity.allowNewUsers()));
         resolver = new StartResolver(
                 settings,
                 group,
@@ -251,9 +251,11 @@ public final class KafkaIngest {
             }
             publisher.publishOffsets();
             if (!isDraining && writers.values().stream().anyMatch(PartitionWriter::isStale)) {
-                LOGGER.warn(
-                        "A range has returned to earlier offsets of group {}, so its records are replayed",
-                        group.groupId);
+                if (writers.values().stream().anyMatch(PartitionWriter::hasRolledBack)) {
+                    LOGGER.warn(
+                            "A range has returned to earlier offsets of group {}, so its records are replayed",
+                            group.groupId);
+                }
                 // The range lacks records of the other partitions too, and the barriers between them hold again.
                 barriers.resetBarriers();
                 startLoading(consumer.assignment());

@@ -25,6 +25,8 @@ import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Sends the records of one partition in order, with one request in flight. Never blocks.
@@ -35,16 +37,17 @@ import org.jspecify.annotations.Nullable;
  * have it, it is the stored position.
  */
 final class PartitionWriter {
+    private static final Logger LOGGER = LoggerFactory.getLogger(PartitionWriter.class);
+
     /** Reached only when catching up. */
     static final int MAX_REQUEST_PAIRS = 20_000;
 
-    /** @param unknownUsers null if the token may add users */
     record Services(
             StreamSender sender,
             TopicBinding topics,
             RecordValidator validator,
             IdScheme idScheme,
-            @Nullable UnknownUsers unknownUsers) {}
+            UnknownUsers unknownUsers) {}
 
     /**
      * @param position the one after the record
@@ -68,6 +71,7 @@ final class PartitionWriter {
     private final TopicPartition partition;
     private final Services services;
     private final RangeOffsets offsets;
+    private final boolean looksUpUsers;
     private final PartitionPosition highestStartPosition;
     private final Deque<Entry> backlog = new ArrayDeque<>();
     private final List<Entry> batch = new ArrayList<>();
@@ -88,11 +92,13 @@ final class PartitionWriter {
     private int partitionCount;
     private int orderedPartitionCount;
     private @Nullable RuntimeException refusal;
+    private boolean hasRefusedUser;
 
     PartitionWriter(TopicPartition partition, String stream, StartResolver.Start start, Services services) {
         this.partition = partition;
         this.services = services;
         offsets = new RangeOffsets(stream, start.positions(), services.idScheme());
+        looksUpUsers = services.unknownUsers().needsLookups();
         highestStartPosition = start.highest();
         readPosition = start.lowest();
         acknowledgedPosition = readPosition;
@@ -119,9 +125,7 @@ final class PartitionWriter {
             updates = List.of();
         }
         boolean keepsRecord = !updates.isEmpty()
-                && (updates.getFirst().getUserCount() > MAX_REQUEST_PAIRS
-                        || services.unknownUsers() != null
-                        || isIncrement(updates));
+                && (updates.getFirst().getUserCount() > MAX_REQUEST_PAIRS || looksUpUsers || isIncrement(updates));
         addEntry(
                 readPosition.advanceTo(
                         record.offset() + 1, record.leaderEpoch().orElse(null), RecordFingerprint.of(record)),
@@ -166,8 +170,13 @@ final class PartitionWriter {
         return isStale() || (batch.isEmpty() && confirmations.isEmpty() && (backlog.isEmpty() || refusal != null));
     }
 
-    /** Returns whether a range has returned to an earlier state or another epoch, so that a new writer must start from the ranges' offsets. */
+    /** Returns whether a new writer must start from the ranges' offsets. */
     boolean isStale() {
+        return hasRolledBack() || hasRefusedUser;
+    }
+
+    /** Returns whether a range has returned to an earlier state or another epoch. */
+    boolean hasRolledBack() {
         return offsets.isStale();
     }
 
@@ -338,7 +347,7 @@ final class PartitionWriter {
         backlogWeight -= weight;
         batchPairCount = 0;
         UnknownUsers unknownUsers = services.unknownUsers();
-        if (unknownUsers != null && !batch.isEmpty()) {
+        if (looksUpUsers && !batch.isEmpty()) {
             List<Update> updates = listDueUpdates();
             userLookup = new RetriedCall<>(
                     partition + ": looking up the users again", () -> unknownUsers.lookUpAddedUsers(updates));
@@ -416,7 +425,13 @@ final class PartitionWriter {
                 describeBatch() + ": " + failure.getDetail(),
                 failure.getFailedRanges(),
                 failure.getCause());
-        if (failure.getCode() == ErrorCode.FORBIDDEN) {
+        if (failure.getCode() == ErrorCode.FORBIDDEN
+                && !failure.getFailedRanges().isEmpty()) {
+            // The other ranges have applied their parts, and keep markers of any overflows for the next writer.
+            LOGGER.warn("{}; looking up the users of each record from now on", located.getDetail());
+            services.unknownUsers().requireLookups();
+            hasRefusedUser = true;
+        } else if (failure.getCode() == ErrorCode.FORBIDDEN) {
             batch.clear();
             refusal = located;
         } else if (failure.getCode() == ErrorCode.LIMIT_EXCEEDED

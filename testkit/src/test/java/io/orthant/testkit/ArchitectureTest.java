@@ -43,7 +43,7 @@ class ArchitectureTest {
             "cli.importing", List.of("source", "parquet"),
             "server.ingest", List.of("format", "batch"),
             "server.http", List.of("endpoint", "exchange", "parameter"),
-            "server.coordinator", List.of("definitions", "retention", "tags", "read", "write"),
+            "server.coordinator", List.of("definitions", "retention", "streams", "tags", "read", "write"),
             "server.coordinator.write", List.of("admission", "service", "locks", "dispatch", "protocol"),
             "server.coordinator.read",
                     List.of(

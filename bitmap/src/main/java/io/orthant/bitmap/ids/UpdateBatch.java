@@ -89,6 +89,9 @@ public final class UpdateBatch {
     /** Another flag; see {@link #mayHaveIncrements}. */
     private static final int HAS_INCREMENTS = 0x10;
 
+    /** Another flag; see {@link #requiresKnownUsers}. Release 0.4.0 cannot read a batch with it. */
+    private static final int REQUIRES_KNOWN_USERS = 0x20;
+
     /** A flag in the kind's byte; see {@link Cursor#repeatsUser}. */
     private static final int REPEATS_USER = 0x40;
 
@@ -103,7 +106,8 @@ public final class UpdateBatch {
 
     /** Wraps the result of {@link #getBytes()} without copying it, and checks only its version. */
     public static UpdateBatch wrap(byte[] bytes) {
-        if (bytes.length < HEADER_BYTES || (bytes[0] & ~(SKIPS_UNKNOWN_USERS | HAS_INCREMENTS)) != VERSION) {
+        if (bytes.length < HEADER_BYTES
+                || (bytes[0] & ~(SKIPS_UNKNOWN_USERS | HAS_INCREMENTS | REQUIRES_KNOWN_USERS)) != VERSION) {
             throw new IllegalArgumentException(
                     "not an update batch of version " + VERSION + ": length=" + bytes.length);
         }
@@ -147,8 +151,22 @@ public final class UpdateBatch {
 
     /** Returns a copy for which {@link #skipsUnknownUsers} holds, as it does for the parts of its {@link #partition}. */
     public UpdateBatch restrictToKnownUsers() {
+        return withFlag(SKIPS_UNKNOWN_USERS);
+    }
+
+    /** Returns whether a range must refuse the advance of a stream with this batch if it adds a user who is neither known nor suppressed. */
+    public boolean requiresKnownUsers() {
+        return (bytes[0] & REQUIRES_KNOWN_USERS) != 0;
+    }
+
+    /** Returns a copy for which {@link #requiresKnownUsers} holds, as it does for the parts of its {@link #partition}. */
+    public UpdateBatch withKnownUsersRequired() {
+        return withFlag(REQUIRES_KNOWN_USERS);
+    }
+
+    private UpdateBatch withFlag(int flag) {
         byte[] copy = bytes.clone();
-        copy[0] |= SKIPS_UNKNOWN_USERS;
+        copy[0] |= (byte) flag;
         return new UpdateBatch(copy);
     }
 

@@ -17,6 +17,7 @@ import io.netty.handler.ssl.SslContext;
 import io.netty.util.NetUtil;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.orthant.server.coordinator.retention.RetentionRules;
+import io.orthant.server.coordinator.streams.StreamCoordinator;
 import io.orthant.server.http.endpoint.BackupEndpoints;
 import io.orthant.server.http.endpoint.ClusterEndpoints;
 import io.orthant.server.http.endpoint.ConsoleEndpoints;
@@ -124,6 +125,7 @@ public final class HttpServer implements AutoCloseable {
                         new WriteEndpoints(
                                         services.view(),
                                         services.writes(),
+                                        new StreamCoordinator(services.view(), services.writes(), services.queries()),
                                         services.tagOperations(),
                                         services.definitions(),
                                         services.importer())

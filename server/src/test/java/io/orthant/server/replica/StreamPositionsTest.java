@@ -20,7 +20,9 @@ import io.orthant.server.replica.streams.StreamTable;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class StreamPositionsTest extends ReplicaHostFixture {
@@ -78,15 +80,22 @@ class StreamPositionsTest extends ReplicaHostFixture {
     void fullBudgetRefusesOnlyNewStreams() {
         StreamPosition large = new StreamPosition(1, 10, "x".repeat(512));
         proposeChange(StreamChange.ofSeek("s", START));
-        // These take 9 MB, and the budget of a small heap is 8 MiB.
-        List<StreamChange> seeks = IntStream.range(0, 8000)
-                .mapToObj(index -> StreamChange.ofSeek("large-" + index, large))
-                .toList();
-        assertThat(proposeOperation(new Operation.Ingest(seeks, null))).isEqualTo(Outcome.DONE);
+        // 8,000 of these take 9 MB, and the budget of a small heap is 8 MiB.
+        assertThat(proposeOperation(new Operation.Ingest(createSeeks(8000, large), null)))
+                .isEqualTo(Outcome.PRODUCER_LIMIT);
+        List<StreamChange> seeks = createSeeks(8000, large);
+        for (List<StreamChange> part :
+                seeks.stream().gather(Gatherers.windowFixed(100)).toList()) {
+            if (proposeOperation(new Operation.Ingest(part, null)) != Outcome.DONE) {
+                part.forEach(this::proposeChange);
+                break;
+            }
+        }
         simulation.runFor(Duration.ofSeconds(3));
 
-        assertThat(proposeChange(StreamChange.ofSeek("new", START))).isEqualTo(Outcome.PRODUCER_LIMIT);
-        assertThat(proposeChange(createAdvance(new StreamPosition(1, 20, "")))).isEqualTo(Outcome.DONE);
+        assertThat(proposeChange(StreamChange.ofSeek("new-stream", large))).isEqualTo(Outcome.PRODUCER_LIMIT);
+        assertThat(proposeChange(createAdvance(new StreamPosition(1, 20, large.metadata()))))
+                .isEqualTo(Outcome.DONE);
 
         proposeOperation(new Operation.Ingest(
                 seeks.stream()
@@ -94,7 +103,35 @@ class StreamPositionsTest extends ReplicaHostFixture {
                         .toList(),
                 null));
         simulation.runFor(Duration.ofSeconds(3));
-        assertThat(proposeChange(StreamChange.ofSeek("new", START))).isEqualTo(Outcome.DONE);
+        assertThat(proposeChange(StreamChange.ofSeek("new-stream", large))).isEqualTo(Outcome.DONE);
+    }
+
+    @Test
+    void metadataOfExistingStreamsCountsAgainstTheBudget() {
+        proposeOperation(new Operation.Ingest(createSeeks(8000, START), null));
+        StreamPosition large = new StreamPosition(2, 10, "x".repeat(509) + "€");
+
+        assertThat(proposeOperation(new Operation.Ingest(createSeeks(8000, large), null)))
+                .isEqualTo(Outcome.PRODUCER_LIMIT);
+        assertThat(proposeOperation(new Operation.Ingest(createSeeks(1000, large), null)))
+                .isEqualTo(Outcome.DONE);
+    }
+
+    /** Logs of release 0.4.0 hold such entries. */
+    @Test
+    void overlappingReadsInTheLogReturnEachStreamOnce() {
+        StreamTable table = StreamTable.EMPTY.withChanges(createSeeks(20, START), IdInterval.ALL);
+        List<StreamChange> reads = Stream.of("large-1", "l", "large-19", "large", "m")
+                .map(StreamChange::ofRead)
+                .toList();
+
+        assertThat(table.listResults(reads, IdInterval.ALL)).hasSize(20).doesNotHaveDuplicates();
+    }
+
+    private static List<StreamChange> createSeeks(int streamCount, StreamPosition position) {
+        return IntStream.range(0, streamCount)
+                .mapToObj(index -> StreamChange.ofSeek("large-" + index, position))
+                .toList();
     }
 
     private long computeDigest(RangeImage image) {

@@ -5,7 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.orthant.cli.cluster.LocalCluster;
 import io.orthant.cli.cluster.LocalClusterOptions;
 import io.orthant.client.OrthantClient;
+import io.orthant.client.api.StreamChange;
+import io.orthant.client.api.StreamPosition;
+import io.orthant.client.api.StreamSegment;
+import io.orthant.client.api.Update;
 import java.io.IOException;
+import java.math.BigDecimal;
 import java.net.http.HttpClient;
 import java.nio.file.Path;
 import java.util.List;
@@ -60,6 +65,65 @@ class StreamsApiTest {
                                 + "{'stream':'s','from_id':65536,'position':{'epoch':1,'offset':10,'metadata':''}}]}");
     }
 
+    /** The positions take 11 MB in the two ranges, and a page 4 MiB. */
+    @Test
+    void readsManyStreamsInPages() {
+        int streamCount = 5000;
+        String prefix = "p".repeat(480);
+        List<String> streams = IntStream.range(0, streamCount)
+                .mapToObj(index -> prefix + (streamCount + index))
+                .toList();
+        StreamPosition position = new StreamPosition(1, 0, "m".repeat(512));
+        client.changeStreamsAsync(
+                        streams.stream()
+                                .map(stream -> StreamChange.ofSeek(stream, position))
+                                .toList(),
+                        List.of())
+                .join();
+        List<StreamSegment> expected = streams.stream()
+                .map(stream -> new StreamSegment(stream, 0, null, position))
+                .toList();
+        List<StreamChange> reads = List.of(StreamChange.ofRead("pp"), StreamChange.ofRead("p"));
+
+        assertThat(client.changeStreamsAsync(reads, List.of()).join().segments())
+                .isEqualTo(expected);
+
+        List<StreamChange> mixed = List.of(StreamChange.ofRead("p"), StreamChange.ofDelete(streams.getFirst(), 1));
+        assertThat(client.changeStreamsAsync(mixed, List.of()).join().segments())
+                .isEqualTo(expected.subList(1, streamCount));
+        api.post("/v1/streams", "{'changes':[{'op':'read','stream':'p'}],'from_stream':'q'}")
+                .expectJson("{'segments':[]}");
+    }
+
+    @Test
+    void repeatedAdvanceOfARecreatedStreamHasNoEarlierOverflow() {
+        StreamChange seek = StreamChange.ofSeek("recreated", new StreamPosition(1, 0, ""));
+        List<StreamChange> advance = List.of(new StreamChange(
+                StreamChange.Op.ADVANCE,
+                "recreated",
+                new StreamPosition(1, 10, ""),
+                List.of(new StreamChange.ExpectedOffset(0, 0))));
+        client.update(List.of(Update.put("spend", new long[] {1}, List.of(new BigDecimal("999999999999")))));
+        client.changeStreamsAsync(List.of(seek), List.of()).join();
+        assertThat(client.changeStreamsAsync(
+                                advance, List.of(Update.increment("spend", new long[] {1}, List.of(BigDecimal.TEN))))
+                        .join()
+                        .overflows())
+                .hasSize(1);
+        client.changeStreamsAsync(List.of(StreamChange.ofDelete("recreated", 1)), List.of())
+                .join();
+        client.changeStreamsAsync(List.of(seek), List.of()).join();
+
+        for (int attemptIndex = 0; attemptIndex < 2; attemptIndex++) {
+            assertThat(client.changeStreamsAsync(
+                                    advance,
+                                    List.of(Update.increment("spend", new long[] {2}, List.of(BigDecimal.TEN))))
+                            .join()
+                            .overflows())
+                    .isNull();
+        }
+    }
+
     @ParameterizedTest
     @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
             []                                                               | at least one change
@@ -69,6 +133,7 @@ class StreamsApiTest {
             [{'op':'advance','stream':'t','position':{'epoch':1},'expected':[]}]                         | start with from_id 0
             [{'op':'advance','stream':'t','position':{'epoch':1},'expected':[{'from_id':0,'offset':0},{'from_id':0,'offset':1}]}] | above the previous one
             [{'op':'read','stream':'t'}],'updates':[{'op':'add','tag':'b','user_ids':[1]}]               | must be an advance
+            [{'op':'delete','stream':'t','position':{'epoch':1}}],'from_stream':''                       | must be a read
             """)
     void refusesAnInvalidChange(String changes, String detail) {
         api.post("/v1/streams", "{'changes':" + changes + "}").expectProblem(400, "invalid_request", detail);

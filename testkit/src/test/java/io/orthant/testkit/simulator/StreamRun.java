@@ -17,6 +17,7 @@ import io.orthant.server.backup.RangeFile;
 import io.orthant.server.coordinator.read.QueryCoordinator;
 import io.orthant.server.coordinator.read.context.ReadOptions;
 import io.orthant.server.coordinator.read.export.PinnedRange;
+import io.orthant.server.coordinator.streams.StreamCoordinator;
 import io.orthant.server.coordinator.write.WithOverflows;
 import io.orthant.server.coordinator.write.protocol.WriteOptions;
 import io.orthant.server.ingest.batch.IdScheme;
@@ -169,12 +170,14 @@ final class StreamRun {
     }
 
     private CompletableFuture<List<StreamSegment>> deliverRequest(Request request) {
-        CompletableFuture<List<StreamSegment>> response = drawCore()
-                .getWrites()
+        NodeCore core = drawCore();
+        CompletableFuture<List<StreamSegment>> response = new StreamCoordinator(
+                        core.getView(), core.getWrites(), core.getQueries())
                 .changeStreams(
                         request.changes(),
                         request.updates().isEmpty() ? null : encodeUpdates(request.updates()),
-                        WriteOptions.withTimeout(Duration.ofSeconds(2)))
+                        WriteOptions.withTimeout(Duration.ofSeconds(2)),
+                        0)
                 .thenApply(WithOverflows::result);
         responses.add(response);
         return response;

@@ -376,6 +376,12 @@ public final class QueryCoordinator {
                 context -> context.runJob(new Job(computation), options.interval(), mode));
     }
 
+    /** Runs {@code reader}, whose jobs read no tag, on the event loop once there is memory for a large result. */
+    public <T> CompletableFuture<T> readLargeResult(
+            ReadOptions options, Function<ReadContext, CompletableFuture<T>> reader) {
+        return submitResult(true, List.of(), options, reader);
+    }
+
     /** Returns the fence of every range, each from a fresh version. */
     public CompletableFuture<List<RestoreFence>> readRestoreFences(long timeoutMillis) {
         Job job = new Job(new Computation.ReadFence());

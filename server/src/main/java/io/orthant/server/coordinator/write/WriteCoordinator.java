@@ -29,8 +29,7 @@ import io.orthant.server.replica.range.Operation;
 import io.orthant.server.replica.range.RestoreStep;
 import io.orthant.server.replica.range.Write;
 import io.orthant.server.replica.state.OverflowRanks;
-import io.orthant.server.replica.streams.IngestReply;
-import io.orthant.server.replica.streams.StreamTable;
+import io.orthant.server.replica.streams.SegmentJoiner;
 import io.orthant.server.replica.tags.TagStep;
 import io.orthant.server.rpc.FailureDetector;
 import io.orthant.server.runtime.Environment;
@@ -124,26 +123,40 @@ public final class WriteCoordinator {
      */
     public CompletableFuture<WithOverflows<List<StreamSegment>>> changeStreams(
             List<StreamChange> changes, @Nullable UpdateBatch batch, WriteOptions options) {
+        long bytesPerRange = changes.stream()
+                .filter(change -> change.op() == StreamChange.Op.ADVANCE)
+                .mapToLong(change -> SegmentJoiner.estimateBytes(change.stream()))
+                .sum();
+        if (changes.size() == 1 || bytesPerRange == 0) {
+            return submitIngest(changes, batch, 0, options);
+        }
+        return listRangeFirstIds().thenCompose(firstIds -> {
+            long replyBytes = bytesPerRange * firstIds.length;
+            long limitBytes = environment.heapBytes() / MAX_REQUEST_HEAP_DIVISOR;
+            if (replyBytes > limitBytes) {
+                throw new OrthantException(
+                        ErrorCode.LIMIT_EXCEEDED,
+                        "the positions of these advances in " + firstIds.length + " ranges take " + replyBytes
+                                + " bytes, and the limit for this heap is " + limitBytes
+                                + "; send fewer changes per request");
+            }
+            return submitIngest(changes, batch, replyBytes, options);
+        });
+    }
+
+    private CompletableFuture<WithOverflows<List<StreamSegment>>> submitIngest(
+            List<StreamChange> changes, @Nullable UpdateBatch batch, long replyBytes, WriteOptions options) {
         long pairCount = batch == null ? 0 : batch.getPairCount();
-        return submit(new Operation.Ingest(changes, batch == null ? null : batch.getBytes()), options)
+        return submit(
+                        new Operation.Ingest(changes, batch == null ? null : batch.getBytes()),
+                        options,
+                        null,
+                        false,
+                        replyBytes)
                 .thenApplyAsync(
                         result -> {
                             pairCounter.increment((double) pairCount);
-                            List<IngestReply> replies = result.payloads().stream()
-                                    .map(IngestReply::decode)
-                                    .toList();
-                            return new WithOverflows<>(
-                                    StreamTable.joinResults(replies.stream()
-                                            .map(IngestReply::segments)
-                                            .toList()),
-                                    batch == null
-                                            ? List.of()
-                                            : OverflowRanks.selectIncrements(
-                                                    batch,
-                                                    replies.stream()
-                                                            .map(IngestReply::overflows)
-                                                            .filter(bytes -> bytes.length > 0)
-                                                            .toList()));
+                            return IngestResults.combineReplies(result.payloads(), batch);
                         },
                         task -> environment.workers().execute(Workers.Priority.WRITE, task));
     }
@@ -196,7 +209,7 @@ public final class WriteCoordinator {
     private CompletableFuture<WriteResult> update(
             UpdateBatch batch, WriteOptions options, ProducerPool.@Nullable Producer lane, boolean isClientUpdate) {
         long pairCount = batch.getPairCount();
-        return submit(new Operation.Update(batch.getBytes()), options, lane, isClientUpdate)
+        return submit(new Operation.Update(batch.getBytes()), options, lane, isClientUpdate, 0)
                 .thenApply(result -> {
                     pairCounter.increment((double) pairCount);
                     return result;
@@ -264,16 +277,21 @@ public final class WriteCoordinator {
     }
 
     private CompletableFuture<WriteResult> submit(Operation operation, WriteOptions options) {
-        return submit(operation, options, null, false);
+        return submit(operation, options, null, false, 0);
     }
 
     /**
      * @param lane replaces the producer and sequence of {@code options}, unless it is null
      * @param isClientUpdate whether {@code operation} is an update that is no part of an import
+     * @param replyBytes the size of the replies, if it grows with the number of ranges
      */
     private CompletableFuture<WriteResult> submit(
-            Operation operation, WriteOptions options, ProducerPool.@Nullable Producer lane, boolean isClientUpdate) {
-        long charge = WriteBudget.computeCharge(operation);
+            Operation operation,
+            WriteOptions options,
+            ProducerPool.@Nullable Producer lane,
+            boolean isClientUpdate,
+            long replyBytes) {
+        long charge = WriteBudget.computeCharge(operation) + replyBytes;
         int byteCount = WriteBudget.getByteCount(operation);
         if (operation.isUpdate() && byteCount > MAX_BATCH_BYTES) {
             return CompletableFuture.failedFuture(new OrthantException(

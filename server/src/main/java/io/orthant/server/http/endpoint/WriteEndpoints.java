@@ -18,6 +18,7 @@ import io.orthant.client.api.UnsuppressResponse;
 import io.orthant.client.api.UpdateResponse;
 import io.orthant.client.api.UserMatches;
 import io.orthant.server.coordinator.definitions.DefinitionCoordinator;
+import io.orthant.server.coordinator.streams.StreamCoordinator;
 import io.orthant.server.coordinator.tags.TagCoordinator;
 import io.orthant.server.coordinator.write.WriteCoordinator;
 import io.orthant.server.coordinator.write.protocol.TagScope;
@@ -55,7 +56,10 @@ public final class WriteEndpoints {
     /** Every range logs and stores the whole list. */
     private static final int MAX_DROP_LIST_SIZE = 4000;
 
+    private static final Field<Boolean> OMIT_SUPPRESSED = Field.ofBoolean("omit_suppressed");
+
     private final WriteCoordinator writes;
+    private final StreamCoordinator streams;
     private final TagCoordinator tagOperations;
     private final DefinitionCoordinator definitions;
     private final Importer importer;
@@ -66,10 +70,12 @@ public final class WriteEndpoints {
     public WriteEndpoints(
             ClusterView view,
             WriteCoordinator writes,
+            StreamCoordinator streams,
             TagCoordinator tagOperations,
             DefinitionCoordinator definitions,
             Importer importer) {
         this.writes = writes;
+        this.streams = streams;
         this.tagOperations = tagOperations;
         this.definitions = definitions;
         this.importer = importer;
@@ -90,14 +96,14 @@ public final class WriteEndpoints {
                         this::deleteUsers,
                         userIdsField,
                         Fields.SUPPRESS),
-                new StreamEndpoint(writes, updatesField, idScheme).createEndpoint(),
+                new StreamEndpoint(streams, updatesField, idScheme).createEndpoint(),
                 createWrite(
                         "/users/unsuppress", Input.BULK_JSON, Execution.AUDITED, this::unsuppressUsers, userIdsField),
                 Endpoint.ofApi(
                         "/users/unknown",
                         Role.WRITE,
                         Input.BULK_JSON,
-                        List.of(userIdsField),
+                        List.of(userIdsField, OMIT_SUPPRESSED),
                         Execution.INLINE,
                         this::findUnknownUsers),
                 createWrite(
@@ -221,7 +227,10 @@ public final class WriteEndpoints {
                         UpdateBatch.NO_TAG,
                         request.getParameters().require(userIdsField))
                 .build();
-        return writes.findUnknownUsers(batch, request.getTimeout(QueryEndpoints.DEFAULT_TIMEOUT))
+        boolean omitsSuppressed = request.getParameters().getOrDefault(OMIT_SUPPRESSED, false);
+        return writes.findUnknownUsers(
+                        omitsSuppressed ? streams.requireKnownUsers(batch) : batch,
+                        request.getTimeout(QueryEndpoints.DEFAULT_TIMEOUT))
                 .thenApply(parts -> new UnknownUsersResponse(listUserIds(parts)));
     }
 

@@ -16,6 +16,8 @@ public final class StreamChangesReader {
     public static final Field<List<StreamChange>> CHANGES =
             new Field<>("changes", false, StreamChangesReader::readChanges);
 
+    public static final Field<String> FROM_STREAM = new Field<>("from_stream", true, JsonValues::readText);
+
     /** Every range stores the name and the metadata. */
     private static final int MAX_TEXT_BYTES = 512;
 

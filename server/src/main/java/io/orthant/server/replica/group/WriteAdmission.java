@@ -21,6 +21,7 @@ import io.orthant.server.replica.streams.StreamTable;
 import io.orthant.server.replica.tags.TagOperation;
 import io.orthant.server.replica.tags.TagOperationRegistry;
 import io.orthant.server.replica.tags.TagStep;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** Decides, for one leadership term, whether a write or a split may enter the log. An admitted write holds a reservation until it is applied. */
@@ -29,8 +30,8 @@ final class WriteAdmission {
 
     record Refusal(Outcome outcome) implements Decision {}
 
-    record Reservation(long tagBytes, long rowCount, boolean isSave) implements Decision {
-        static final Reservation NONE = new Reservation(0, 0, false);
+    record Reservation(long tagBytes, long rowCount, long streamBytes, boolean isSave) implements Decision {
+        static final Reservation NONE = new Reservation(0, 0, 0, false);
     }
 
     /** What the admission needs to know about the proposals of its term. */
@@ -51,6 +52,7 @@ final class WriteAdmission {
     private final long inheritedIndex;
 
     private final RowLimit rowLimit = new RowLimit();
+    private long reservedStreamBytes;
     private boolean hasUnappliedSave;
 
     WriteAdmission(MemoryBudget memory, LeaderTerm term, Proposals proposals) {
@@ -71,6 +73,7 @@ final class WriteAdmission {
     void releaseReservation(Reservation reservation) {
         memory.getTagBudget().releaseBytes(reservation.tagBytes);
         rowLimit.releaseRows(reservation.rowCount);
+        reservedStreamBytes -= reservation.streamBytes;
         hasUnappliedSave &= !reservation.isSave;
     }
 
@@ -78,7 +81,10 @@ final class WriteAdmission {
     @Nullable
     Outcome findSplitRefusal() {
         Limits limits = combineLimits();
-        if (!ProducerBudget.admitsSplit(term.applier().getProducers(), limits.producerUsagePercent())) {
+        if (!ProducerBudget.admitsSplit(
+                term.applier().getProducers(),
+                term.applier().getView().streams().getByteCount(),
+                limits.producerUsagePercent())) {
             return Outcome.PRODUCER_LIMIT;
         }
         return null;
@@ -129,6 +135,14 @@ final class WriteAdmission {
         long shareBytes = isRestore ? freeTagBytes : limits.tagShareBytes();
         long usableBytes = isRestore ? freeTagBytes : limits.usableTagBytes();
         ReadView view = term.applier().getView();
+        long streamBytes = 0;
+        if (write.operation() instanceof Operation.Ingest ingest) {
+            streamBytes = view.streams().estimateGrowthBytes(ingest.changes(), write.interval());
+            Outcome refusal = streamBytes == 0 ? null : findStreamRefusal(ingest, view.streams(), streamBytes, limits);
+            if (refusal != null) {
+                return new Refusal(refusal);
+            }
+        }
         long tagBytes = tags.estimateNewBytes(write.operation(), view, freeTagBytes, Math.min(shareBytes, usableBytes));
         if (tagBytes > shareBytes && tagBytes <= freeTagBytes) {
             memory.getLimitExchange().requestTagClaim(term.raft().getLog().getLatestConfiguration());
@@ -145,17 +159,24 @@ final class WriteAdmission {
         tags.reserveBytes(tagBytes);
         rowLimit.reserveRows(rows.rowCount());
         hasUnappliedSave |= isSave(write.operation());
-        return new Reservation(tagBytes, rows.rowCount(), isSave(write.operation()));
+        reservedStreamBytes += streamBytes;
+        return new Reservation(tagBytes, rows.rowCount(), streamBytes, isSave(write.operation()));
+    }
+
+    private @Nullable Outcome findStreamRefusal(
+            Operation.Ingest ingest, StreamTable streams, long growthBytes, Limits limits) {
+        long newCount = streams.countNewStreams(ingest.changes());
+        LongPredicate fits = byteCount -> memory.getProducerBudget()
+                .admitsStreams(streams.getByteCount() + byteCount, newCount > 0, limits.producerUsagePercent());
+        if (!fits.test(growthBytes)
+                || (newCount > 0 && streams.getStreamCount() + newCount > StreamTable.MAX_STREAM_COUNT)) {
+            return Outcome.PRODUCER_LIMIT;
+        }
+        // The reserved bytes may be those of an earlier copy of this request.
+        return fits.test(growthBytes + reservedStreamBytes) ? null : Outcome.BUSY;
     }
 
     private boolean admitsProducer(Write write, int usagePercent) {
-        if (write.operation() instanceof Operation.Ingest ingest) {
-            StreamTable streams = term.applier().getView().streams();
-            long newCount = streams.countNewStreams(ingest.changes());
-            return newCount == 0
-                    || (usagePercent < ProducerBudget.NEW_PRODUCER_PERCENT
-                            && streams.getStreamCount() + newCount <= StreamTable.MAX_STREAM_COUNT);
-        }
         ProducerTable table = term.applier().getProducers();
         return usagePercent < ProducerBudget.getLimitPercent(write, ProducerTable.getMaxProducerCount(write))
                 || write.operation() instanceof Operation.PutMetadata

@@ -48,6 +48,7 @@ public final class ProducerBudget {
 
     private long createdBytes;
     private int usagePercent;
+    private int dataRangeCount = 1;
 
     ProducerBudget(MemoryPool pool) {
         this.pool = pool;
@@ -63,8 +64,21 @@ public final class ProducerBudget {
         return maxProducerCount > Write.MAX_PRODUCER_COUNT ? RESERVE_PERCENT : NEW_PRODUCER_PERCENT;
     }
 
-    public static boolean admitsSplit(ProducerTable table, int usagePercent) {
-        return usagePercent < SPLIT_PERCENT || table.getEncodedBytes() <= SMALL_TABLE_ENCODED_BYTES;
+    public static boolean admitsSplit(ProducerTable table, long streamBytes, int usagePercent) {
+        return usagePercent < SPLIT_PERCENT
+                || Math.max(table.getEncodedBytes(), streamBytes) <= SMALL_TABLE_ENCODED_BYTES;
+    }
+
+    /**
+     * Returns whether the streams of a range may grow to {@code streamBytes}. The same request grows all ranges at once, so each gets an
+     * equal share. Existing streams have a reserve, since the metadata of a running consumer varies in length.
+     *
+     * @param memberUsagePercent the highest usage of the range's members
+     */
+    public boolean admitsStreams(long streamBytes, boolean createsStreams, int memberUsagePercent) {
+        return memberUsagePercent < (createsStreams ? NEW_PRODUCER_PERCENT : SNAPSHOT_PERCENT)
+                && 100 * streamBytes * dataRangeCount
+                        <= heapLimitBytes * (createsStreams ? NEW_PRODUCER_PERCENT : COPY_PERCENT);
     }
 
     public boolean admitsReplica(RangeImage image) {
@@ -77,6 +91,8 @@ public final class ProducerBudget {
     }
 
     public void updateUsage(Environment environment, List<ProducerTable> tables, long streamBytes) {
+        // One replica may be that of the system range.
+        dataRangeCount = Math.max(1, tables.size() - 1);
         long unsharedBytes = 0;
         long referenceBytes = streamBytes;
         long encodedBytes = streamBytes;

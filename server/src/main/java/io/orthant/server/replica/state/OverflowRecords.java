@@ -2,9 +2,12 @@ package io.orthant.server.replica.state;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
+import static java.util.stream.Collectors.toSet;
 
 import java.net.URLEncoder;
 import java.util.Base64;
+import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,13 +22,24 @@ final class OverflowRecords {
 
     /** @param source the write's producer or stream, and {@code number} its sequence or offset */
     static String addRecord(String records, String source, long number, byte[] ranks) {
-        String sourceKey = formatSource(source);
-        String line = sourceKey + number + " " + Base64.getEncoder().encodeToString(ranks) + "\n";
-        String others = records.lines()
-                .filter(other -> !other.startsWith(sourceKey))
-                .map(other -> other + "\n")
-                .collect(joining());
+        String line = formatSource(source) + number + " " + Base64.getEncoder().encodeToString(ranks) + "\n";
+        String others = removeSources(records, List.of(source));
         return line + others.substring(0, others.lastIndexOf('\n', MAX_LENGTH - line.length()) + 1);
+    }
+
+    static String removeRecord(String records, String source, long number) {
+        return findRanks(records, source, number) == null ? records : removeSources(records, List.of(source));
+    }
+
+    static String removeSources(String records, List<String> sources) {
+        if (sources.isEmpty()) {
+            return records;
+        }
+        Set<String> keys = sources.stream().map(OverflowRecords::formatSource).collect(toSet());
+        return records.lines()
+                .filter(line -> !keys.contains(line.substring(0, line.indexOf(' ') + 1)))
+                .map(line -> line + "\n")
+                .collect(joining());
     }
 
     static byte @Nullable [] findRanks(String records, String source, long number) {
@@ -33,6 +47,10 @@ final class OverflowRecords {
             return null;
         }
         String key = formatSource(source) + number + " ";
+        // Every write with increments asks, so the usual case creates no lines.
+        if (!records.contains(key)) {
+            return null;
+        }
         return records.lines()
                 .filter(line -> line.startsWith(key))
                 .findFirst()

@@ -5,7 +5,9 @@ import io.orthant.bitmap.evaluation.Evaluator;
 import io.orthant.bitmap.evaluation.Plan;
 import io.orthant.bitmap.expression.Expression;
 import io.orthant.bitmap.expression.ExpressionParser;
+import io.orthant.bitmap.ids.IdSets;
 import io.orthant.bitmap.ids.UpdateBatch;
+import io.orthant.bitmap.ids.ValueUpdates;
 import io.orthant.bitmap.storage.KnownUsers;
 import io.orthant.bitmap.storage.RangeStore;
 import io.orthant.bitmap.storage.RangeVersion;
@@ -284,7 +286,10 @@ public final class RangeState {
             return applyTagStep(change.step());
         }
         if (write.operation() instanceof Operation.FindUnknownUsers(byte[] batch)) {
-            UpdateBatch unknown = KnownUsers.selectUnknownUsers(store.getVersion(), UpdateBatch.wrap(batch));
+            UpdateBatch users = UpdateBatch.wrap(batch);
+            UpdateBatch unknown = users.requiresKnownUsers()
+                    ? selectRefusedUsers(users)
+                    : KnownUsers.selectUnknownUsers(store.getVersion(), users);
             return new Result.Completed(Outcome.DONE, unknown.getPairCount(), unknown.getBytes());
         }
         if (write.operation() instanceof Operation.Ingest ingest) {
@@ -329,6 +334,8 @@ public final class RangeState {
         }
         UpdateBatch overflows = UserValues.takeOverflows(store);
         if (overflows.isEmpty()) {
+            // An expired producer or a recreated stream may have used this number before.
+            overflowRecords = OverflowRecords.removeRecord(overflowRecords, source, number);
             return null;
         }
         byte[] ranks = OverflowRanks.encodeRanks(descriptor.interval(), batch, overflows);
@@ -344,29 +351,57 @@ public final class RangeState {
         if (batch != null) {
             StreamChange advance = ingest.changes().getFirst();
             boolean isNew = streams.hasExpectedOffsets(advance, interval);
+            UpdateBatch submitted = UpdateBatch.wrap(batch);
+            UpdateBatch updates = submitted;
             if (isNew && !erasures.getFilter().isEmpty()) {
-                ReplayFilter.Result filtered =
-                        erasures.getFilter().filterBatch(UpdateBatch.wrap(batch), advance, streams);
+                ReplayFilter.Result filtered = erasures.getFilter().filterBatch(submitted, advance, streams);
                 streams = streams.withSegments(filtered.raisedSegments());
                 isNew = filtered.raisedSegments().isEmpty();
-                count = isNew
-                        ? applyOperation(new Operation.Update(filtered.batch().getBytes()))
-                        : 0;
-            } else if (isNew) {
-                count = applyOperation(new Operation.Update(batch));
+                updates = filtered.batch();
             }
-            String source = "stream " + advance.position().epoch() + " " + advance.stream();
-            overflows = collectOverflows(source, advance.position().offset(), batch, isNew);
+            if (isNew
+                    && submitted.requiresKnownUsers()
+                    && selectRefusedUsers(updates).getPairCount() > 0) {
+                byte[] segments = StreamTable.encodeSegments(streams.listResults(ingest.changes(), interval));
+                return new Result.Completed(Outcome.DONE, 0, new IngestReply(segments, new byte[0], true).encode());
+            }
+            count = isNew ? applyOperation(new Operation.Update(updates.getBytes())) : 0;
+            overflows = collectOverflows(
+                    formatOverflowSource(advance), advance.position().offset(), batch, isNew);
             if (isNew && overflows != null) {
                 streams = streams.withSegments(
                         List.of(OverflowMarker.ofAdvance(advance, interval).toSegment(interval)));
             }
         }
         streams = streams.withChanges(ingest.changes(), interval);
+        if (batch == null && !overflowRecords.isEmpty()) {
+            overflowRecords = OverflowRecords.removeSources(
+                    overflowRecords,
+                    ingest.changes().stream()
+                            .filter(change -> change.op() == StreamChange.Op.DELETE)
+                            .map(RangeState::formatOverflowSource)
+                            .toList());
+        }
         erasures = erasures.withoutPassedFences(streams, interval);
         byte[] segments = StreamTable.encodeSegments(streams.listResults(ingest.changes(), interval));
         return new Result.Completed(
-                Outcome.DONE, count, new IngestReply(segments, overflows == null ? new byte[0] : overflows).encode());
+                Outcome.DONE,
+                count,
+                new IngestReply(segments, overflows == null ? new byte[0] : overflows, false).encode());
+    }
+
+    /** Returns the users that {@code batch} adds, and that are neither known nor suppressed. */
+    private UpdateBatch selectRefusedUsers(UpdateBatch batch) {
+        UpdateBatch unknown = KnownUsers.selectUnknownUsers(store.getVersion(), batch);
+        return unknown.getPairCount() == 0
+                ? unknown
+                : ValueUpdates.omitUsers(
+                        unknown,
+                        update -> SuppressionList.selectUsers(store.getVersion(), IdSets.collect(update.getIds())));
+    }
+
+    private static String formatOverflowSource(StreamChange change) {
+        return "stream " + change.position().epoch() + " " + change.stream();
     }
 
     /** Applies a step whose repetition does no harm. */

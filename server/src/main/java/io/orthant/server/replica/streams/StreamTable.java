@@ -6,6 +6,7 @@ import io.orthant.client.api.StreamPosition;
 import io.orthant.client.api.StreamSegment;
 import io.orthant.server.codec.RecordCodec;
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Base64;
@@ -13,7 +14,6 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.BinaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -51,14 +51,35 @@ public final class StreamTable {
     record Segments(List<StreamSegment> segments) {}
 
     private record Entry(String stream, PositionMap positions) {
-        /** The texts count twice, since the last image holds them too. */
         long estimateBytes() {
-            long byteCount = 2L * stream.length();
+            long byteCount = estimateTextBytes(stream);
             for (PositionMap.Step step : positions.steps()) {
                 byteCount +=
-                        STEP_OVERHEAD_BYTES + 2L * step.position().metadata().length();
+                        STEP_OVERHEAD_BYTES + estimateTextBytes(step.position().metadata());
             }
             return byteCount;
+        }
+
+        /** The last image holds each text too. One character outside ASCII may double the size of a string. */
+        private static long estimateTextBytes(String text) {
+            int encodedBytes = text.getBytes(StandardCharsets.UTF_8).length;
+            return encodedBytes + (encodedBytes == text.length() ? 1L : 2L) * text.length();
+        }
+    }
+
+    /**
+     * The present positions of consecutive streams.
+     *
+     * @param nextStream the first stream that is omitted, or null
+     */
+    public record Page(
+            List<StreamSegment> segments, @Nullable String nextStream) {
+        public static Page decode(List<String> texts) {
+            return new Page(decodeText(texts.getFirst()), texts.size() > 1 ? texts.getLast() : null);
+        }
+
+        public List<String> encode() {
+            return nextStream == null ? List.of(encodeText(segments)) : List.of(encodeText(segments), nextStream);
         }
     }
 
@@ -80,33 +101,18 @@ public final class StreamTable {
         return ((Segments) CODEC.decode(ByteBuffer.wrap(bytes))).segments();
     }
 
-    /** Decodes the replies of disjoint ranges, orders their segments by stream and ID, and joins adjacent ones of equal positions. */
-    public static List<StreamSegment> joinResults(List<byte[]> replies) {
-        List<StreamSegment> joined = new ArrayList<>();
-        replies.stream()
-                .flatMap(reply -> decodeSegments(reply).stream())
-                .sorted(Comparator.comparing(StreamSegment::stream).thenComparingLong(StreamSegment::fromId))
-                .forEachOrdered(segment -> {
-                    StreamSegment last = joined.isEmpty() ? null : joined.getLast();
-                    if (last != null
-                            && last.stream().equals(segment.stream())
-                            && Objects.equals(last.toId(), segment.fromId())
-                            && last.position().equals(segment.position())) {
-                        joined.set(
-                                joined.size() - 1,
-                                new StreamSegment(last.stream(), last.fromId(), segment.toId(), last.position()));
-                    } else {
-                        joined.add(segment);
-                    }
-                });
-        return joined;
+    private static String encodeText(List<StreamSegment> segments) {
+        return Base64.getEncoder().encodeToString(encodeSegments(segments));
+    }
+
+    private static List<StreamSegment> decodeText(String text) {
+        return decodeSegments(Base64.getDecoder().decode(text));
     }
 
     /** Reads the table from the metadata of an image. */
     public static StreamTable readFrom(Map<String, String> metadata) {
         String text = metadata.get(METADATA_KEY);
-        List<StreamSegment> segments = new ArrayList<>(
-                text == null ? List.of() : decodeSegments(Base64.getDecoder().decode(text)));
+        List<StreamSegment> segments = new ArrayList<>(text == null ? List.of() : decodeText(text));
         metadata.forEach((key, value) -> {
             if (isCursorKey(key)) {
                 segments.add(convertCursor(key, value));
@@ -133,7 +139,7 @@ public final class StreamTable {
             return metadata;
         }
         Map<String, String> copy = new TreeMap<>(metadata);
-        copy.put(METADATA_KEY, Base64.getEncoder().encodeToString(encodeSegments(listSegments("", interval))));
+        copy.put(METADATA_KEY, encodeText(listSegments("", interval)));
         return Collections.unmodifiableMap(copy);
     }
 
@@ -175,6 +181,21 @@ public final class StreamTable {
                 .count();
     }
 
+    /** Returns by how much {@code changes} raise {@link #getByteCount} if all of them apply. What others free is not subtracted. */
+    public long estimateGrowthBytes(List<StreamChange> changes, IdInterval interval) {
+        long growthBytes = 0;
+        for (StreamChange change : changes) {
+            int index = findIndex(entries, change.stream());
+            if (change.op() == StreamChange.Op.SEEK || (change.op() == StreamChange.Op.ADVANCE && index >= 0)) {
+                long nextBytes =
+                        new Entry(change.stream(), PositionMap.of(interval, change.position())).estimateBytes();
+                growthBytes += Math.max(
+                        0, nextBytes - (index < 0 ? 0 : entries.get(index).estimateBytes()));
+            }
+        }
+        return growthBytes;
+    }
+
     /** Returns whether the IDs of {@code interval} have the epoch and the offsets that {@code advance} expects. */
     public boolean hasExpectedOffsets(StreamChange advance, IdInterval interval) {
         PositionMap expected = PositionMap.ofExpected(advance);
@@ -197,12 +218,18 @@ public final class StreamTable {
                 case DELETE -> (stored, next) -> next.epoch() == stored.epoch() ? StreamPosition.ABSENT : stored;
             };
             if (rule != null) {
-                PositionMap next = PositionMap.of(interval, change.position());
-                changed.add(
-                        new Entry(change.stream(), getPositions(change.stream()).combineWith(next, rule)));
+                PositionMap next = PositionMap.of(interval, internMetadata(change.position()));
+                changed.add(new Entry(
+                        change.stream().intern(), getPositions(change.stream()).combineWith(next, rule)));
             }
         }
         return withEntries(changed);
+    }
+
+    /** Each range decodes its own copy of texts that are mostly equal in all ranges of a node. */
+    private static StreamPosition internMetadata(StreamPosition position) {
+        return new StreamPosition(
+                position.epoch(), position.offset(), position.metadata().intern());
     }
 
     /** Replaces the positions in {@code segments}, which are ascending and disjoint within a stream. */
@@ -215,10 +242,11 @@ public final class StreamTable {
             changed.put(
                     segment.stream(),
                     stored.combineWith(
-                            mask, (position, marker) -> marker.epoch() == 0 ? position : segment.position()));
+                            mask,
+                            (position, marker) -> marker.epoch() == 0 ? position : internMetadata(segment.position())));
         }
         return withEntries(changed.entrySet().stream()
-                .map(entry -> new Entry(entry.getKey(), entry.getValue()))
+                .map(entry -> new Entry(entry.getKey().intern(), entry.getValue()))
                 .toList());
     }
 
@@ -229,30 +257,60 @@ public final class StreamTable {
 
     /** Returns the present positions inside {@code interval} of the streams that start with {@code prefix}. */
     public List<StreamSegment> listSegments(String prefix, IdInterval interval) {
-        List<StreamSegment> segments = new ArrayList<>();
-        int firstIndex = findIndex(entries, prefix);
-        for (Entry entry : entries.subList(firstIndex < 0 ? ~firstIndex : firstIndex, entries.size())) {
-            if (!entry.stream().startsWith(prefix)) {
-                break;
-            }
-            segments.addAll(entry.positions().listSegments(entry.stream(), interval));
-        }
-        segments.removeIf(segment -> segment.position().epoch() == 0);
-        return segments;
+        return readPage(List.of(prefix), "", Long.MAX_VALUE, interval).segments();
     }
 
-    /** Returns the reply to {@code changes}. It has the absent positions of each advance too, and metadata only for a read. */
+    /**
+     * Returns each stream from {@code fromStream} on that starts with one of {@code prefixes} once, however they overlap. The page
+     * ends with the stream at which it reaches {@code maxBytes}.
+     */
+    public Page readPage(List<String> prefixes, String fromStream, long maxBytes, IdInterval interval) {
+        List<StreamSegment> segments = new ArrayList<>();
+        long pageBytes = 0;
+        int index = findLowerBound(fromStream);
+        for (String prefix : prefixes.stream().sorted().toList()) {
+            for (index = Math.max(index, findLowerBound(prefix));
+                    index < entries.size() && entries.get(index).stream().startsWith(prefix);
+                    index++) {
+                Entry entry = entries.get(index);
+                if (pageBytes >= maxBytes) {
+                    return new Page(segments, entry.stream());
+                }
+                for (StreamSegment segment : entry.positions().listSegments(entry.stream(), interval)) {
+                    if (segment.position().epoch() > 0) {
+                        segments.add(segment);
+                        pageBytes += SegmentJoiner.estimateBytes(segment);
+                    }
+                }
+            }
+        }
+        return new Page(segments, null);
+    }
+
+    /**
+     * Returns the reply to {@code changes}. It has the absent positions of each advance too, and metadata only for a read. Reads enter
+     * the log only below feature version 2.
+     */
     public List<StreamSegment> listResults(List<StreamChange> changes, IdInterval interval) {
         List<StreamSegment> segments = new ArrayList<>();
+        List<String> prefixes = new ArrayList<>();
         for (StreamChange change : changes) {
             if (change.op() == StreamChange.Op.READ) {
-                segments.addAll(listSegments(change.stream(), interval));
+                prefixes.add(change.stream());
             } else if (change.op() == StreamChange.Op.ADVANCE) {
                 segments.addAll(
                         getPositions(change.stream()).withoutMetadata().listSegments(change.stream(), interval));
             }
         }
+        if (!prefixes.isEmpty()) {
+            segments.addAll(readPage(prefixes, "", Long.MAX_VALUE, interval).segments());
+        }
         return segments;
+    }
+
+    private int findLowerBound(String stream) {
+        int index = findIndex(entries, stream);
+        return index < 0 ? ~index : index;
     }
 
     public PositionMap getPositions(String stream) {

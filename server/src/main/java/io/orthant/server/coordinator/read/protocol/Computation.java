@@ -26,7 +26,7 @@ public sealed interface Computation {
             case ReadFence _ -> RestoreFence.getValueCount();
             case ReadCatalog _ -> 2;
             case ReadIdleTimes _ -> ReadIdleTimes.PAGE_SIZE;
-            case CheckTags _, SuggestTags _ -> 0;
+            case CheckTags _, SuggestTags _, ReadStreams _ -> 0;
         };
     }
 
@@ -122,4 +122,7 @@ public sealed interface Computation {
             return List.of(expression);
         }
     }
+
+    /** No values. In place of tag names, a range returns an encoded {@code StreamTable.Page}. It needs feature version 2. */
+    record ReadStreams(List<String> prefixes, String fromStream, long maxBytes) implements Computation {}
 }

@@ -185,6 +185,10 @@ final class CompiledJobs {
                         tagNames = List.of(view.catalog().encode());
                     }
                 }
+                case Computation.ReadStreams(List<String> prefixes, String fromStream, long maxBytes) ->
+                    tagNames = view.streams()
+                            .readPage(prefixes, fromStream, maxBytes, interval)
+                            .encode();
                 case Computation.CheckTags _ -> {}
             }
             valueIndex += compiled.job().getValueCount();

@@ -1,0 +1,2 @@
+/** Reads and changes the positions of streams. */
+package io.orthant.server.coordinator.streams;

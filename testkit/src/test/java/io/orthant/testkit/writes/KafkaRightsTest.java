@@ -1,0 +1,93 @@
+package io.orthant.testkit.writes;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.orthant.cli.cluster.LocalCluster;
+import io.orthant.cli.cluster.LocalClusterOptions;
+import io.orthant.client.OrthantClient;
+import io.orthant.client.api.Group;
+import io.orthant.client.api.QueryOptions;
+import io.orthant.client.api.Update;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Consumers whose tokens have limited or changing rights. Each test has its own group and tag prefix. */
+class KafkaRightsTest extends KafkaTestBase {
+    @AutoClose
+    private static LocalCluster securedCluster;
+
+    @AutoClose
+    private static OrthantClient admin;
+
+    @BeforeAll
+    static void startSecuredCluster(@TempDir Path directory) throws IOException {
+        securedCluster = startCluster(directory, LocalClusterOptions::withSecurity);
+        admin = securedCluster.createClientBuilder().build();
+        admin.getAdmin().split(SPLIT_ID);
+    }
+
+    @Test
+    void runningConsumerFollowsTheRightToAddUsers(@TempDir Path directory) throws Exception {
+        String topic = "changed_rights";
+        Path deadLetters = directory.resolve("dead-letters.jsonl");
+        broker.createTopic(topic, 1);
+        setGroup(topic, List.of(topic), true);
+        try (OrthantClient member = createMember(topic);
+                RunningIngest _ = new Ingest(topic)
+                        .withClient(member)
+                        .withDeadLetters(deadLetters)
+                        .startThread(false)) {
+            broker.produceAdds(topic, 100, 101);
+            broker.awaitCommittedOffsets(topic, 1);
+
+            setGroup(topic, List.of(topic), false);
+            admin.update(List.of(Update.add("registered", 102, SPLIT_ID)));
+            broker.produceAdds(topic, 101, 103);
+            broker.produceAdds(topic, SPLIT_ID, SPLIT_ID + 1);
+            broker.awaitCommittedOffsets(topic, 4);
+
+            setGroup(topic, List.of(topic), true);
+            broker.produceAdds(topic, 103, 104);
+            broker.awaitCommittedOffsets(topic, 5);
+        }
+
+        assertThat(admin.listUsers(topic, 10, QueryOptions.DEFAULT).userIds()).containsExactly(100, 102, 103, SPLIT_ID);
+        assertThat(Files.readAllLines(deadLetters)).singleElement().asString().contains("\"offset\":1", "is unknown");
+    }
+
+    @Test
+    void recordSkipsASuppressedUserWithoutAnError() throws Exception {
+        String topic = "suppressed_member";
+        broker.createTopic(topic, 1);
+        broker.produceValue(topic, 0, "{\"op\":\"add\",\"tag\":\"suppressed_member\",\"user_ids\":[1,2,3]}");
+        broker.flushRecords();
+        admin.update(List.of(Update.add("registered", 1, 2, 3)));
+        admin.suppressUsers(2);
+        setGroup(topic, List.of(topic), false);
+
+        try (OrthantClient member = createMember(topic)) {
+            new Ingest(topic).withClient(member).runToEnd();
+        }
+
+        assertThat(admin.listUsers(topic, 10, QueryOptions.DEFAULT).userIds()).containsExactly(1, 3);
+    }
+
+    private static void setGroup(String name, List<String> writePrefixes, boolean allowsNewUsers) {
+        admin.getAdmin()
+                .putGroup(new Group(
+                        name, List.of("write"), List.of(), writePrefixes, allowsNewUsers, null, null, List.of()));
+    }
+
+    private static OrthantClient createMember(String group) throws IOException {
+        return securedCluster
+                .createClientBuilder()
+                .token(admin.getAdmin().createToken(group, List.of(), List.of(group), null, true, null))
+                .build();
+    }
+}
