@@ -58,6 +58,9 @@ final class ProviderTokenVerifier {
                     JWSAlgorithm.Family.RSA.stream(), JWSAlgorithm.Family.EC.stream())
             .collect(Collectors.toSet());
 
+    /** The claims that name the client which obtained a token: in OpenID Connect, RFC 9068, Okta, and version 1 of Entra ID. */
+    private static final List<String> CLIENT_CLAIMS = List.of("azp", "client_id", "cid", "appid");
+
     private final SignOnSettings settings;
     private final GroupTable groups;
     private final JWKSet keys;
@@ -120,6 +123,9 @@ final class ProviderTokenVerifier {
                 throw new UnknownKeyException(keyId);
             }
             JWTClaimsSet claims = processor.process(jwt, null);
+            if (settings.audience() == null || !claims.getAudience().contains(settings.audience())) {
+                requireOwnIdToken(jwt.getHeader().getType(), claims);
+            }
             return new VerifiedToken(
                     createPrincipal(claims),
                     claims.getNotBeforeTime() == null
@@ -128,6 +134,23 @@ final class ProviderTokenVerifier {
                     claims.getExpirationTime().toInstant().toEpochMilli());
         } catch (ParseException | BadJOSEException | JOSEException e) {
             throw createError(String.valueOf(e.getMessage()));
+        }
+    }
+
+    /**
+     * A provider also names the client in the audience of tokens that it issues to other applications, which could then act as their
+     * users (OpenID Connect Core 1.0, section 3.1.3.7; RFC 9068, section 5).
+     */
+    private void requireOwnIdToken(@Nullable JOSEObjectType type, JWTClaimsSet claims) {
+        if (type != null && !type.equals(JOSEObjectType.JWT)) {
+            throw createError("it is an access token, and its audience is not that of the option --audience");
+        }
+        List<Object> clientIds = CLIENT_CLAIMS.stream()
+                .map(claims::getClaim)
+                .filter(Objects::nonNull)
+                .toList();
+        if (!(clientIds.isEmpty() ? claims.getAudience() : clientIds).stream().allMatch(settings.clientId()::equals)) {
+            throw createError("it was not issued to the client " + settings.clientId() + " alone");
         }
     }
 

@@ -105,6 +105,13 @@ class HttpServerTest {
                     return pendingResult;
                 }),
                 Endpoint.ofApi(
+                        "/audited",
+                        Role.WRITE,
+                        Input.JSON,
+                        List.of(Fields.EXPRESSION),
+                        Execution.AUDITED,
+                        _ -> pendingResult),
+                Endpoint.ofApi(
                         "/download",
                         Role.EXPORT,
                         Input.JSON,
@@ -271,6 +278,20 @@ class HttpServerTest {
             exchange(formatPost("/pending", "", "{}").repeat(100) + formatPost("/echo", CLOSE, "{}"));
         }
         assertThat(Files.readAllLines(directory.resolve("audit.log"))).hasSizeBetween(1000, 1060);
+    }
+
+    @Test
+    void requestsThatAreForbiddenAfterTheirStartEventCannotFillTheAuditLog() throws IOException {
+        pendingResult.completeExceptionally(new OrthantException(ErrorCode.FORBIDDEN, "no"));
+        String padded = formatPost("/audited", CLOSE, "{\"expression\":\"" + "x".repeat(600_000) + "\"}");
+
+        assertThat(exchange(padded)).startsWith("HTTP/1.1 403");
+        for (int index = 0; index < 10; index++) {
+            assertThat(exchange(padded)).startsWith("HTTP/1.1 429");
+        }
+
+        assertThat(Files.size(directory.resolve("audit.log"))).isBetween(600_000L, 603_000L);
+        assertThat(exchange(formatPost("/audited", CLOSE, "{}"))).startsWith("HTTP/1.1 403");
     }
 
     @Test

@@ -2,11 +2,13 @@ package io.orthant.server.http.exchange;
 
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Timer;
+import io.netty.buffer.ByteBufUtil;
 import io.orthant.client.ErrorCode;
 import io.orthant.client.OrthantException;
 import io.orthant.client.api.Json;
 import io.orthant.server.security.AuditLog;
 import io.orthant.server.security.Principal;
+import io.orthant.server.security.Role;
 import io.orthant.server.trace.Stage;
 import java.io.IOException;
 import java.time.Duration;
@@ -48,6 +50,9 @@ public final class RequestRecorder {
     /** A forbidden request has read and changed nothing, so padding hides nothing in its parameters. */
     private static final int MAX_REFUSED_PARAMETER_CHARS = 1024;
 
+    /** About the size of a request's two events without their parameters. */
+    private static final int EVENT_PAIR_BYTES = 512;
+
     /** An append takes microseconds unless the disk is stalled. Between these bounds it may take a quarter of timeout_ms. */
     private static final long MIN_AUDIT_TIMEOUT_MILLIS = 500;
 
@@ -80,7 +85,12 @@ public final class RequestRecorder {
             new LinkedBlockingQueue<>(),
             Thread.ofPlatform().name("audit").daemon().factory());
 
-    private final RefusalLimiter refusals = new RefusalLimiter();
+    /** Forbidden requests; one with a start event counts once for each {@link #MAX_REFUSED_PARAMETER_CHARS} of it. */
+    private final AuditLimiter refusals = new AuditLimiter(1000, 1);
+
+    /** Bytes of events. A principal other than an admin needs ten hours to rotate the whole log. */
+    private final AuditLimiter eventBytes = new AuditLimiter(64 << 20, 16 << 10);
+
     private final AtomicLong nextSlowQueryLogNanos = new AtomicLong(System.nanoTime());
 
     public RequestRecorder(AuditLog auditLog, MeterRegistry metrics, Duration slowQueryThreshold) {
@@ -96,6 +106,7 @@ public final class RequestRecorder {
                 MIN_AUDIT_TIMEOUT_MILLIS,
                 MAX_AUDIT_TIMEOUT_MILLIS);
         AuditLog.Event event = createEvent(request, request.getParameters().summarize(), "started");
+        admitStart(request, measureParameters(event.parameters()));
         Future<?> append = auditThread.submit(() -> {
             auditLog.appendEvent(event);
             return null;
@@ -114,6 +125,31 @@ public final class RequestRecorder {
         }
     }
 
+    private void admitStart(Request request, int parameterBytes) {
+        String name = getPrincipalName(request);
+        long now = System.nanoTime();
+        if (!refusals.hasRoom(name, countRefusals(parameterBytes), now)) {
+            throw new OrthantException(
+                    ErrorCode.OVERLOADED,
+                    "this token has exceeded the audit log's limit of one forbidden request per second");
+        }
+        Principal principal = request.getPrincipal();
+        long byteCount = EVENT_PAIR_BYTES + 2L * parameterBytes;
+        if ((principal == null || !principal.hasRole(Role.ADMIN)) && !eventBytes.tryAcquire(name, byteCount, now)) {
+            throw new OrthantException(
+                    ErrorCode.OVERLOADED,
+                    "this token has used its 64 MiB of this node's audit log, and regains 16 KiB per second");
+        }
+    }
+
+    private static int measureParameters(Map<String, Object> parameters) {
+        return ByteBufUtil.utf8Bytes(Json.MAPPER.valueToTree(parameters).toString());
+    }
+
+    private static int countRefusals(int parameterBytes) {
+        return Math.ceilDiv(parameterBytes, MAX_REFUSED_PARAMETER_CHARS);
+    }
+
     /** Nothing was applied, and with this code clients try another node. */
     private static OrthantException createAuditError(String cause) {
         return new OrthantException(ErrorCode.OVERLOADED, "this node cannot write its audit log: " + cause);
@@ -128,7 +164,7 @@ public final class RequestRecorder {
     boolean tryAdmitOutcome(Request request, @Nullable ErrorCode errorCode) {
         return request.getAuditId() != null
                 || !needsOutcomeAudit(request, errorCode)
-                || refusals.tryAcquire(getPrincipalName(request), System.nanoTime());
+                || refusals.tryAcquire(getPrincipalName(request), 1, System.nanoTime());
     }
 
     /** Completes once the event is written, or is late. A failure is only logged, since the action has already happened. */
@@ -137,9 +173,13 @@ public final class RequestRecorder {
         auditThread.execute(() -> {
             try {
                 Map<String, Object> parameters = request.getParameters().summarize();
+                if (errorCode == ErrorCode.FORBIDDEN && request.getAuditId() != null) {
+                    refusals.chargeAmount(
+                            getPrincipalName(request), countRefusals(measureParameters(parameters)), System.nanoTime());
+                }
                 auditLog.appendEvent(createEvent(
                         request,
-                        request.getAuditId() == null ? abbreviateParameters(parameters) : parameters,
+                        errorCode == ErrorCode.FORBIDDEN ? abbreviateParameters(parameters) : parameters,
                         formatOutcome(errorCode)));
             } catch (IOException e) {
                 LOGGER.error("Cannot write the audit log", e);
