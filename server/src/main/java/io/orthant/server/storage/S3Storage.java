@@ -14,12 +14,14 @@ import java.util.List;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import javax.xml.stream.XMLStreamException;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.awscore.retry.AwsRetryStrategy;
 import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
 import software.amazon.awssdk.core.checksums.ResponseChecksumValidation;
 import software.amazon.awssdk.core.exception.SdkException;
 import software.amazon.awssdk.http.urlconnection.UrlConnectionHttpClient;
+import software.amazon.awssdk.retries.api.RetryStrategy;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.S3ClientBuilder;
 import software.amazon.awssdk.services.s3.model.ListObjectsV2Response;
@@ -131,8 +133,12 @@ public final class S3Storage implements Storage {
 
     @Override
     public void deleteFile(String path) throws IOException {
-        var _ = sendRequest(
-                path, s3 -> s3.deleteObject(request -> request.bucket(bucket).key(toKey(path))));
+        try {
+            var _ = sendRequest(
+                    path, s3 -> s3.deleteObject(request -> request.bucket(bucket).key(toKey(path))));
+        } catch (NoSuchFileException _) {
+            // Google Cloud Storage answers 404 where Amazon S3 answers 204.
+        }
     }
 
     @Override
@@ -217,13 +223,23 @@ public final class S3Storage implements Storage {
                     .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
                     .responseChecksumValidation(ResponseChecksumValidation.WHEN_REQUIRED)
                     .serviceConfiguration(configuration -> configuration.chunkedEncodingEnabled(false))
-                    .overrideConfiguration(configuration ->
-                            configuration.retryStrategy(AwsRetryStrategy.standardRetryStrategy().toBuilder()
-                                    .maxAttempts(MAX_ATTEMPT_COUNT)
-                                    .build()))
+                    .overrideConfiguration(configuration -> configuration
+                            .addExecutionInterceptor(new S3ResponseCheck())
+                            .retryStrategy(createRetryStrategy()))
                     .build();
         }
         return client;
+    }
+
+    /** The circuit breaker would leave the requests after an outage without repetitions. */
+    private static RetryStrategy createRetryStrategy() {
+        return AwsRetryStrategy.standardRetryStrategy().toBuilder()
+                .maxAttempts(MAX_ATTEMPT_COUNT)
+                .circuitBreakerEnabled(false)
+                .retryOnExceptionOrCauseInstanceOf(XMLStreamException.class)
+                .retryOnException(failure -> failure instanceof S3Exception error
+                        && error.statusCode() == HttpURLConnection.HTTP_CONFLICT)
+                .build();
     }
 
     private static String toDirectoryPrefix(String key) {
