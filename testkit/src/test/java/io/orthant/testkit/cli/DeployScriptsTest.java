@@ -213,6 +213,49 @@ class DeployScriptsTest {
                         "safe-to-stop h2-0 ");
     }
 
+    /** Returns the arguments of the last start of a node. */
+    private String runWithTwoHosts(String commands) throws IOException {
+        return runScript("""
+                mkdir bin deploy && cp "$CHECKOUT/deploy/cluster" deploy/
+                printf '#!/bin/bash\\nprintf "[%%s]" "$@" >../last-$1\\n' >node
+                printf '#!/bin/bash\\n' >bin/orthant
+                printf '#!/bin/bash\\ncd "$1" && bash -c "$2"\\n' >ssh
+                chmod +x bin/orthant node ssh
+                for host in h1 h2; do mkdir -p $host/orthant/current/deploy && cp node $host/orthant/current/deploy/; done
+                echo 'node h1' >hosts.txt
+                export ORTHANT_SSH=./ssh ORTHANT_INSECURE=1
+                """ + commands + "cat last-start");
+    }
+
+    @Test
+    void restartKeepsTheOptionsThatItDoesNotName() throws IOException {
+        String arguments = runWithTwoHosts("""
+                deploy/cluster hosts.txt start --heap 2g --anchor-dir /a -- --backup-dir '/my backups' --warm-up=1
+                deploy/cluster hosts.txt restart -- --warm-up 30
+                echo 'node h2' >>hosts.txt
+                deploy/cluster hosts.txt restart --heap 4g
+                """);
+
+        assertThat(arguments)
+                .contains("[--host][h2]", "[--heap][4g]", "[--warm-up][30]")
+                .containsSubsequence("[--anchor-dir][/a]", "[--]", "[--backup-dir][/my backups]")
+                .doesNotContain("2g", "--warm-up=1");
+    }
+
+    @Test
+    void restartKeepsTheBackupLocationOfANodeWithoutStoredOptions() throws IOException {
+        String arguments = runWithTwoHosts("""
+                mkfifo end
+                bash -c 'read -t 30 <>end' server --backup-dir /backups --insecure >/dev/null 2>&1 &
+                echo $! >h1/orthant/node.pid
+                until grep -qa backup-dir /proc/$!/cmdline; do sleep 0.01; done
+                deploy/cluster hosts.txt restart --heap 4g
+                kill $!
+                """);
+
+        assertThat(arguments).contains("[--heap][4g][--][--backup-dir][/backups][--insecure]");
+    }
+
     private static int findFreePort() throws IOException {
         try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
             return socket.getLocalPort();
