@@ -23,6 +23,7 @@ import io.orthant.server.placement.cluster.ClusterView;
 import io.orthant.server.replica.range.ReadView;
 import io.orthant.server.replica.range.RestoreStep;
 import io.orthant.server.runtime.Environment;
+import io.orthant.server.runtime.InterruptibleFutures;
 import io.orthant.server.runtime.Workers;
 import io.orthant.server.storage.Storage;
 import io.orthant.server.transport.Transport;
@@ -138,6 +139,7 @@ final class BackupWorker {
         lookupThread = createExecutor("backup-lookup-", 1);
     }
 
+    /** The event loop has stopped, so every wait of a task must end at an interrupt. */
     void stopThreads() {
         threads.shutdownNow();
         lookupThread.shutdownNow();
@@ -352,7 +354,7 @@ final class BackupWorker {
     /** Returns false if {@code write} was refused for a transient overload and should be repeated. */
     static boolean awaitWrite(CompletableFuture<?> write) throws IOException {
         try {
-            write.join();
+            InterruptibleFutures.awaitResult(write);
             return true;
         } catch (CompletionException e) {
             OrthantException failure = OrthantException.from(e);

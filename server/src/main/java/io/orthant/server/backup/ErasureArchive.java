@@ -1,5 +1,6 @@
 package io.orthant.server.backup;
 
+import io.orthant.server.runtime.InterruptibleFutures;
 import io.orthant.server.storage.Storage;
 import java.io.IOException;
 import java.io.InputStream;
@@ -89,13 +90,16 @@ final class ErasureArchive {
             readers.add(CompletableFuture.supplyAsync(() -> readShare(names, nextIndex), Thread::startVirtualThread));
         }
         try {
-            return readers.stream().flatMap(reader -> reader.join().stream()).toList();
+            return readers.stream()
+                    .flatMap(reader -> InterruptibleFutures.awaitResult(reader).stream())
+                    .toList();
         } catch (CompletionException e) {
-            nextIndex.set(names.size());
             if (e.getCause() instanceof UncheckedIOException failure) {
                 throw failure.getCause();
             }
             throw e;
+        } finally {
+            nextIndex.set(names.size());
         }
     }
 

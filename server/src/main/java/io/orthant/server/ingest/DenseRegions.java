@@ -4,6 +4,7 @@ import io.orthant.bitmap.IdInterval;
 import io.orthant.bitmap.ids.IdSet;
 import io.orthant.bitmap.ids.UpdateBatch;
 import io.orthant.server.placement.cluster.ClusterAdmin;
+import io.orthant.server.runtime.InterruptibleFutures;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -129,11 +130,8 @@ public final class DenseRegions {
         unannouncedBytes = 0;
         for (Region region : regions) {
             if (region.byteCount >= MIN_REGION_BYTES) {
-                admin.prepareImport(
-                                new IdInterval(region.firstId, region.lastId),
-                                region.byteCount,
-                                tagCounter.estimateCount())
-                        .join();
+                InterruptibleFutures.awaitResult(admin.prepareImport(
+                        new IdInterval(region.firstId, region.lastId), region.byteCount, tagCounter.estimateCount()));
             }
         }
     }

@@ -135,7 +135,8 @@ public final class S3Storage implements Storage {
     public void deleteFile(String path) throws IOException {
         try {
             var _ = sendRequest(
-                    path, s3 -> s3.deleteObject(request -> request.bucket(bucket).key(toKey(path))));
+                    path,
+                    s3 -> s3.deleteObject(request -> request.bucket(bucket).key(toKey(path))));
         } catch (NoSuchFileException _) {
             // Google Cloud Storage answers 404 where Amazon S3 answers 204.
         }
@@ -237,8 +238,8 @@ public final class S3Storage implements Storage {
                 .maxAttempts(MAX_ATTEMPT_COUNT)
                 .circuitBreakerEnabled(false)
                 .retryOnExceptionOrCauseInstanceOf(XMLStreamException.class)
-                .retryOnException(failure -> failure instanceof S3Exception error
-                        && error.statusCode() == HttpURLConnection.HTTP_CONFLICT)
+                .retryOnException(failure ->
+                        failure instanceof S3Exception error && error.statusCode() == HttpURLConnection.HTTP_CONFLICT)
                 .build();
     }
 

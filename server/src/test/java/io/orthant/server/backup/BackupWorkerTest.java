@@ -8,6 +8,10 @@ import io.orthant.client.OrthantException;
 import io.orthant.server.coordinator.write.protocol.WriteResult;
 import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -23,6 +27,23 @@ class BackupWorkerTest {
         assertThatThrownBy(() -> BackupWorker.awaitWrite(write))
                 .isInstanceOf(IOException.class)
                 .hasMessageContaining("disk is nearly full");
+    }
+
+    /** A recovery stops the event loop, which would complete the write, and then waits for the worker's threads. */
+    @Test
+    void interruptEndsTheWaitForAWrite() throws InterruptedException {
+        ExecutorService threads =
+                Executors.newSingleThreadExecutor(Thread.ofPlatform().daemon().factory());
+        CountDownLatch started = new CountDownLatch(1);
+        var _ = threads.submit(() -> {
+            started.countDown();
+            return BackupWorker.awaitWrite(new CompletableFuture<>());
+        });
+        started.await();
+
+        threads.shutdownNow();
+
+        assertThat(threads.awaitTermination(20, TimeUnit.SECONDS)).isTrue();
     }
 
     @Test

@@ -31,8 +31,8 @@ class S3StorageTest {
     private static final String ENTITY_TAG = "ETag: \"1\"\r\n";
     private static final String OBJECT = formatResponse(200, ENTITY_TAG, "0123456789");
     private static final String CUT_OBJECT = OBJECT.substring(0, OBJECT.length() - 6);
-    private static final String CHUNKED_OBJECT =
-            "HTTP/1.1 200 OK\r\nConnection: close\r\n" + ENTITY_TAG + "Transfer-Encoding: chunked\r\n\r\n4\r\n0123\r\n6\r\n456789\r\n0\r\n\r\n";
+    private static final String CHUNKED_OBJECT = "HTTP/1.1 200 OK\r\nConnection: close\r\n" + ENTITY_TAG
+            + "Transfer-Encoding: chunked\r\n\r\n4\r\n0123\r\n6\r\n456789\r\n0\r\n\r\n";
     private static final String LISTING = formatListing(false);
 
     private final Queue<String> responses = new ConcurrentLinkedQueue<>();
