@@ -12,6 +12,9 @@ record CommitMetadata(Map<String, String> values) {
     static final String TOPIC_KEY = "topic";
     static final String KAFKA_CLUSTER_KEY = "kafka-cluster";
 
+    /** Marks the commit of an orderly exit, after which no range has applied a record. */
+    private static final String FINAL_KEY = "final";
+
     static CommitMetadata of(@Nullable OffsetAndMetadata commit) {
         Map<String, String> values = new HashMap<>();
         for (String field : (commit == null ? "" : commit.metadata()).split(" ", -1)) {
@@ -23,8 +26,13 @@ record CommitMetadata(Map<String, String> values) {
         return new CommitMetadata(values);
     }
 
-    static String formatText(String topicId, String kafkaClusterId) {
-        return TOPIC_KEY + "=" + topicId + " " + KAFKA_CLUSTER_KEY + "=" + kafkaClusterId;
+    static String formatText(String topicId, String kafkaClusterId, boolean isFinal) {
+        return TOPIC_KEY + "=" + topicId + " " + KAFKA_CLUSTER_KEY + "=" + kafkaClusterId
+                + (isFinal ? " " + FINAL_KEY + "=true" : "");
+    }
+
+    boolean isFinal() {
+        return values.containsKey(FINAL_KEY);
     }
 
     @Nullable

@@ -4,11 +4,14 @@ import io.orthant.bitmap.IdInterval;
 import io.orthant.client.OrthantException;
 import io.orthant.client.api.StreamChange;
 import io.orthant.client.api.StreamPosition;
+import io.orthant.kafka.ReplayCheck.Span;
+import io.orthant.server.ingest.batch.IdScheme;
 import io.orthant.server.replica.streams.OverflowMarker;
 import io.orthant.server.replica.streams.PositionMap;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -16,23 +19,28 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Function;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import org.apache.kafka.clients.admin.ListOffsetsResult.ListOffsetsResultInfo;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.GroupIdNotFoundException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** {@code orthant ingest seek}: sets or deletes the positions of a stopped group in all ranges. */
 public final class GroupSeeker {
+    private static final Logger LOGGER = LoggerFactory.getLogger(GroupSeeker.class);
+
     /** What follows the group in the name of a stream or a cursor. It excludes other groups whose names continue with a slash. */
-    private static final Pattern PARTITION_NAME =
-            Pattern.compile("([^/]+/[0-9]+)(" + KafkaGroup.PRODUCER_SUFFIX + "|" + OverflowMarker.STREAM_SUFFIX + ")?");
+    private static final Pattern PARTITION_NAME = Pattern.compile("([^/]+/(?:[0-9]+|" + CompactionException.STREAM_NAME
+            + "))(" + KafkaGroup.PRODUCER_SUFFIX + "|" + OverflowMarker.STREAM_SUFFIX + ")?");
 
     /** Where a partition continues. */
     public sealed interface Target {
         record Earliest() implements Target {}
 
-        /** The first record with at least this timestamp, or else the end. */
+        /** The first record with at least this timestamp, or else the end if that time has passed. */
         record Time(Instant instant) implements Target {}
 
         record Offset(long offset) implements Target {}
@@ -42,9 +50,11 @@ public final class GroupSeeker {
     }
 
     private final GroupSettings settings;
+    private final IdScheme idScheme;
     private final StreamSender sender;
 
-    public GroupSeeker(GroupSettings settings, StreamSender sender) {
+    public GroupSeeker(GroupSettings settings, IdScheme idScheme, StreamSender sender) {
+        this.idScheme = idScheme;
         this.settings = settings;
         this.sender = sender;
     }
@@ -54,6 +64,7 @@ public final class GroupSeeker {
      *
      * @param partitionIndexes empty for all partitions of the topics
      * @param repeatsIncrements whether increments apply again; otherwise those that the group has passed are invalid records
+     * @throws IllegalArgumentException if an increment would be lost or apply twice
      */
     public Map<TopicPartition, Long> seekGroup(List<Integer> partitionIndexes, Target target, boolean repeatsIncrements)
             throws IOException {
@@ -63,20 +74,93 @@ public final class GroupSeeker {
                 offsets.put(partition, findOffset(group, partition, target));
             }
             Map<String, PositionMap> streams = readStreams(group);
+            Map<TopicPartition, OffsetAndMetadata> commits = group.fetchCommits(offsets.keySet());
+            if (!repeatsIncrements) {
+                requireExactReplay(group, offsets, streams, commits);
+            }
             List<StreamChange> seeks = new ArrayList<>();
             offsets.forEach((partition, offset) -> {
                 String stream = group.getStream(partition);
                 PositionMap positions = streams.getOrDefault(stream, PositionMap.ABSENT);
-                long repeatedEndOffset =
-                        repeatsIncrements ? 0 : Math.max(positions.getMaxOffset(), findRepeatedEndOffset(positions));
+                long repeatedEndOffset = repeatsIncrements ? 0 : findAppliedEndOffset(positions);
                 seeks.add(StreamChange.ofSeek(
                         stream,
                         createPosition(group, partition, offset, repeatedEndOffset)
                                 .toStreamPosition(positions.getMaxEpoch() + 1)));
             });
             awaitResult(sender.changeStreams(seeks));
+            createMissingCommits(group, offsets, commits);
             return offsets;
         });
+    }
+
+    private void requireExactReplay(
+            KafkaGroup group,
+            Map<TopicPartition, Long> offsets,
+            Map<String, PositionMap> streams,
+            Map<TopicPartition, OffsetAndMetadata> commits) {
+        Map<TopicPartition, Span> foreignSpans = new HashMap<>();
+        Map<TopicPartition, Span> partialSpans = new HashMap<>();
+        Map<TopicPartition, Span> appliedSpans = new HashMap<>();
+        offsets.forEach((partition, offset) -> {
+            PositionMap positions = streams.get(group.getStream(partition));
+            long logEndOffset = group.verifier.fetchEndOffset(partition);
+            OffsetAndMetadata commit = commits.get(partition);
+            CommitMetadata metadata = CommitMetadata.of(commit);
+            if (positions != null) {
+                appliedSpans.put(partition, new Span(offset, Math.min(logEndOffset, findAppliedEndOffset(positions))));
+                // With several epochs no consumer can run, and the seek is the remedy.
+                if (positions.listPositions().stream()
+                        .allMatch(position -> position.epoch() == positions.getMaxEpoch())) {
+                    partialSpans.put(
+                            partition,
+                            new Span(
+                                    Math.max(offset, positions.getMinOffset()),
+                                    Math.min(logEndOffset, positions.getMaxOffset())));
+                }
+            } else if (commit != null
+                    && group.topics
+                            .getTopicId(partition.topic())
+                            .equals(metadata.findValue(CommitMetadata.TOPIC_KEY))) {
+                foreignSpans.put(
+                        partition,
+                        new Span(offset, metadata.isFinal() ? Math.min(logEndOffset, commit.offset()) : logEndOffset));
+            }
+        });
+        ReplayCheck check = new ReplayCheck(group.mergingReader, idScheme);
+        check.requireNoIncrement(
+                foreignSpans,
+                "group " + group.groupId
+                        + " may have applied it, but this cluster has no position for it and for the token."
+                        + " If the token has changed, run the group with the earlier one and --stop-at-end, and then seek with"
+                        + " --to-group-offsets. If the cluster lacks the records from the new position on, or they are no events,"
+                        + " add --repeat-increments");
+        check.requireNoIncrement(
+                partialSpans,
+                "only some ranges have passed it, since group " + group.groupId
+                        + " was killed or a range has returned to an"
+                        + " earlier state. Run the group with --stop-at-end first, or drop the tags that it increments and"
+                        + " add --repeat-increments");
+        check.requireNoOverwrittenIncrement(appliedSpans);
+    }
+
+    /** With a commit, a consumer whose token has other streams exits instead of starting at offset 0. */
+    private static void createMissingCommits(
+            KafkaGroup group, Map<TopicPartition, Long> offsets, Map<TopicPartition, OffsetAndMetadata> commits) {
+        Map<TopicPartition, OffsetAndMetadata> missing = offsets.entrySet().stream()
+                .filter(entry -> commits.get(entry.getKey()) == null)
+                .collect(Collectors.toMap(Map.Entry::getKey, entry -> new OffsetAndMetadata(entry.getValue())));
+        if (!missing.isEmpty()) {
+            TopicBinding.awaitResult(
+                    () -> group.admin
+                            .alterConsumerGroupOffsets(group.groupId, missing)
+                            .all(),
+                    "cannot commit the first offsets of group " + group.groupId);
+        }
+    }
+
+    private static long findAppliedEndOffset(PositionMap positions) {
+        return Math.max(positions.getMaxOffset(), findRepeatedEndOffset(positions));
     }
 
     /**
@@ -143,6 +227,7 @@ public final class GroupSeeker {
                             .matcher(deletion.stream()
                                     .substring(group.getStreamPrefix().length()))
                             .replaceFirst("$1"))
+                    .filter(name -> !name.endsWith(CompactionException.STREAM_NAME))
                     .distinct()
                     .count();
         });
@@ -213,6 +298,17 @@ public final class GroupSeeker {
                                 Map.of(partition, endOffset),
                                 Math.max(0, instant.toEpochMilli()))
                         .get(partition);
+                if (first == null && instant.isAfter(Instant.now())) {
+                    throw new IllegalArgumentException(
+                            instant + " is in the future, so " + partition + " may still get earlier"
+                                    + " records, which would apply; seek once that time has passed, or with --to-offset");
+                }
+                if (first == null) {
+                    LOGGER.warn(
+                            "{} has no record from {} on, so all that it gets from now on apply; if its producers lag, seek again once they have passed that time",
+                            partition,
+                            instant);
+                }
                 long firstOffset = first == null ? endOffset : Math.min(first.offset(), endOffset);
                 if (firstOffset <= startOffset && startOffset > 0) {
                     throw new IllegalArgumentException("Kafka has deleted the records of " + partition

@@ -68,6 +68,10 @@ final class KafkaGroup implements AutoCloseable {
     }
 
     String getStreamPrefix() {
+        return formatStreamPrefix(groupId);
+    }
+
+    static String formatStreamPrefix(String groupId) {
         return "kafka/" + groupId + "/";
     }
 

@@ -114,20 +114,23 @@ public final class KafkaIngest {
     /** @param sender writes to the cluster of {@code client} */
     public KafkaIngest(Settings settings, OrthantClient client, StreamSender sender) throws IOException {
         this.settings = settings;
-        IdScheme idScheme = IdScheme.of(client.getIdType());
-        Identity identity = client.getIdentity();
+        IdScheme idScheme =
+                IdScheme.of(RetriedCall.awaitQuery("Reading the cluster's ID type again", client::getIdType));
+        Identity identity = RetriedCall.awaitQuery("Reading the token's rights again", client::getIdentity);
         RowRules rules = settings.columns().rules();
         TableColumns columns = settings.columns()
                 .withRules(
                         rules.needsTimeZone()
-                                ? rules.withTimeZone(client.getTimeZone().timeZone())
+                                ? rules.withTimeZone(
+                                        RetriedCall.awaitQuery("Reading the time zone again", client::getTimeZone)
+                                                .timeZone())
                                 : rules);
         deadLetters = settings.deadLetterFile() == null ? null : new DeadLetterFile(settings.deadLetterFile());
         try {
             group = new KafkaGroup(settings.group(), settings.allowsCompaction());
             consumer = createConsumer(group, settings.group().topics(), pollLimit);
         } catch (KafkaException e) {
-            throw KafkaGroup.translateFailure(e);
+            throw handleFailure(e, settings.group().groupId(), sender);
         }
         topics = group.topics;
         closedConnectionCount = consumer.metrics().values().stream()
@@ -194,12 +197,22 @@ public final class KafkaIngest {
             }
             return pairCount;
         } catch (KafkaException e) {
-            throw KafkaGroup.translateFailure(e);
+            throw handleFailure(e, group.groupId, writerServices.sender());
         } catch (UncheckedIOException e) {
             throw e.getCause();
         } finally {
             finished.countDown();
         }
+    }
+
+    private static IOException handleFailure(KafkaException failure, String groupId, StreamSender sender) {
+        // Kafka's client wraps the exceptions of the rebalance listener.
+        for (Throwable cause = failure; cause != null; cause = cause.getCause()) {
+            if (cause instanceof CompactionException compaction) {
+                compaction.recordTopics(groupId, sender);
+            }
+        }
+        return KafkaGroup.translateFailure(failure);
     }
 
     /** Lets {@link #ingestRecords} apply and commit what it has read, and waits a while for that. Any thread may call it. */

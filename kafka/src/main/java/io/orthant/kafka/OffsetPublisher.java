@@ -49,6 +49,7 @@ final class OffsetPublisher {
     private long commitNanos = checkNanos;
     private long nextAdvanceNanos = checkNanos;
     private boolean isCommitting;
+    private boolean hasFailedCommit;
 
     /** @param writers a live view of the assigned partitions */
     OffsetPublisher(
@@ -73,14 +74,18 @@ final class OffsetPublisher {
                 startAdvance(PartitionWriter::hasUnstoredPosition);
             }
         }
-        if (!isCommitting && nowNanos - commitNanos >= COMMIT_PERIOD_NANOS) {
+        boolean isUrgent = !hasFailedCommit && writers.values().stream().anyMatch(PartitionWriter::awaitsCommit);
+        if (!isCommitting && (isUrgent || nowNanos - commitNanos >= COMMIT_PERIOD_NANOS)) {
             commitNanos = nowNanos;
             isCommitting = true;
-            consumer.commitAsync(collectOffsets(), (_, failure) -> {
+            List<PartitionWriter> committedWriters = List.copyOf(writers.values());
+            consumer.commitAsync(collectOffsets(false), (_, failure) -> {
                 isCommitting = false;
-                if (failure != null) {
-                    LOGGER.warn(
-                            "An offset commit failed, which only affects the reported lag: {}", failure.getMessage());
+                hasFailedCommit = failure != null;
+                if (failure == null) {
+                    committedWriters.forEach(PartitionWriter::recordCommit);
+                } else {
+                    LOGGER.warn("An offset commit failed, and is repeated: {}", failure.getMessage());
                 }
             });
         }
@@ -97,8 +102,9 @@ final class OffsetPublisher {
                 && writers.values().stream().noneMatch(writer -> writer.isStale() || writer.hasUnstoredPosition());
     }
 
+    /** No writer may send a request afterwards. */
     void commitSync() {
-        consumer.commitSync(collectOffsets(), FINAL_COMMIT_TIMEOUT);
+        consumer.commitSync(collectOffsets(true), FINAL_COMMIT_TIMEOUT);
     }
 
     private void startAdvance(Predicate<PartitionWriter> filter) {
@@ -141,13 +147,15 @@ final class OffsetPublisher {
         return true;
     }
 
-    private Map<TopicPartition, OffsetAndMetadata> collectOffsets() {
+    private Map<TopicPartition, OffsetAndMetadata> collectOffsets(boolean isExiting) {
         Map<TopicPartition, OffsetAndMetadata> offsets = new HashMap<>();
         writers.forEach((partition, writer) -> offsets.put(
                 partition,
                 writer.getStoredPosition()
                         .toKafkaOffset(CommitMetadata.formatText(
-                                topics.getTopicId(partition.topic()), topics.getKafkaClusterId()))));
+                                topics.getTopicId(partition.topic()),
+                                topics.getKafkaClusterId(),
+                                isExiting && writer.hasUniformOffset()))));
         return offsets;
     }
 }

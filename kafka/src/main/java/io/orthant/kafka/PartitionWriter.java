@@ -75,9 +75,7 @@ final class PartitionWriter {
     private final PartitionPosition highestStartPosition;
     private final Deque<Entry> backlog = new ArrayDeque<>();
     private final List<Entry> batch = new ArrayList<>();
-
-    /** They delete the {@link OverflowMarker}s of reported overflows. */
-    private final List<RetriedCall<?>> confirmations = new ArrayList<>();
+    private final OverflowMarkers markers;
 
     private long backlogWeight;
 
@@ -93,6 +91,7 @@ final class PartitionWriter {
     private int orderedPartitionCount;
     private @Nullable RuntimeException refusal;
     private boolean hasRefusedUser;
+    private boolean awaitsCommit;
 
     PartitionWriter(TopicPartition partition, String stream, StartResolver.Start start, Services services) {
         this.partition = partition;
@@ -105,10 +104,9 @@ final class PartitionWriter {
         storedPosition = readPosition;
         partitionCount = readPosition.partitionCount();
         orderedPartitionCount = readPosition.orderedPartitionCount();
-        for (OverflowMarker marker : start.overflows()) {
-            runReport(() -> services.validator().reportOverflow(partition, marker));
-            confirmReports(stream, marker.endOffset());
-        }
+        awaitsCommit = start.hasFinalCommit();
+        markers = new OverflowMarkers(partition, stream, services.sender());
+        start.overflows().forEach(this::reportMarker);
     }
 
     /** @throws IllegalArgumentException if the record is invalid, and cannot be set aside */
@@ -167,7 +165,7 @@ final class PartitionWriter {
 
     /** Returns whether nothing is left to send without further records. */
     boolean isIdle() {
-        return isStale() || (batch.isEmpty() && confirmations.isEmpty() && (backlog.isEmpty() || refusal != null));
+        return isStale() || (batch.isEmpty() && markers.isIdle() && (backlog.isEmpty() || refusal != null));
     }
 
     /** Returns whether a new writer must start from the ranges' offsets. */
@@ -204,6 +202,20 @@ final class PartitionWriter {
         return storedPosition;
     }
 
+    /** Returns whether all ranges have the stored offset, and no request can raise it. */
+    boolean hasUniformOffset() {
+        return !isStale() && request == null && offsets.getMaxOffset() == storedPosition.offset();
+    }
+
+    /** Returns whether Kafka still has a final commit, which the first request would make untrue. */
+    boolean awaitsCommit() {
+        return awaitsCommit;
+    }
+
+    void recordCommit() {
+        awaitsCommit = false;
+    }
+
     int getOrderedPartitionCount() {
         return orderedPartitionCount;
     }
@@ -236,8 +248,16 @@ final class PartitionWriter {
 
     /** See {@link RangeOffsets#recordResponse}. */
     boolean recordResponse(StreamChange advance, List<StreamSegment> segments) {
-        boolean isComplete = offsets.recordResponse(advance, segments);
         long offset = advance.position().offset();
+        long sentOffset =
+                request == null ? offset : request.advance().position().offset();
+        if (segments.stream()
+                .anyMatch(segment -> segment.position().offset() != offset
+                        && segment.position().offset() != sentOffset
+                        && offsets.isAhead(segment))) {
+            markers.requestRead();
+        }
+        boolean isComplete = offsets.recordResponse(advance, segments);
         if (isComplete && offset >= storedPosition.offset() && offset <= offsets.getMinOffset()) {
             storedPosition = PartitionPosition.of(advance.position());
         }
@@ -250,14 +270,18 @@ final class PartitionWriter {
      * @throws OrthantException if a retry cannot help
      */
     long sendRecords() {
-        confirmations.removeIf(call -> call.pollResult() != null);
+        markers.pollDeletions();
         long pairCount = 0;
         try {
             pairCount = pollResponse();
         } catch (OrthantException e) {
             handleFailure(e);
         }
-        if (isStale() || request != null) {
+        if (isStale() || request != null || awaitsCommit) {
+            return pairCount;
+        }
+        markers.pollRead().forEach(this::reportMarker);
+        if (markers.hasPendingRead()) {
             return pairCount;
         }
         if (batch.isEmpty() && refusal == null) {
@@ -278,7 +302,7 @@ final class PartitionWriter {
         request = null;
         if (response.overflows() != null) {
             reportOverflows(response.overflows());
-            confirmReports(sent.advance().stream(), sent.advance().position().offset());
+            confirmReports(sent.advance().position().offset());
         }
         return recordResponse(sent.advance(), response.segments()) ? acknowledgeBatch() : 0;
     }
@@ -308,12 +332,14 @@ final class PartitionWriter {
         }
     }
 
-    private void confirmReports(String stream, long endOffset) {
+    private void reportMarker(OverflowMarker marker) {
+        runReport(() -> services.validator().reportOverflow(partition, marker));
+        confirmReports(marker.endOffset());
+    }
+
+    private void confirmReports(long endOffset) {
         services.validator().syncDeadLetters();
-        List<StreamChange> deletion = List.of(OverflowMarker.createDeletion(stream, endOffset));
-        confirmations.add(new RetriedCall<>(
-                partition + ": confirming the report of an overflow again",
-                () -> services.sender().changeStreams(deletion)));
+        markers.deleteMarker(endOffset);
     }
 
     /** Returns the pairs as a node applies them: one per user, with the sum of its values. */

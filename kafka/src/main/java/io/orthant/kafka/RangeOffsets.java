@@ -44,6 +44,15 @@ public final class RangeOffsets {
         return positions.getMinOffset();
     }
 
+    public long getMaxOffset() {
+        return maxOffset;
+    }
+
+    /** Returns whether {@code segment} has a higher offset than is known of one of its IDs. */
+    boolean isAhead(StreamSegment segment) {
+        return !positions.matchesSegment(segment, (stored, known) -> stored.offset() <= known.offset());
+    }
+
     public boolean isStale() {
         return isStale;
     }

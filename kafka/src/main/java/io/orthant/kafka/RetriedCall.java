@@ -3,6 +3,7 @@ package io.orthant.kafka;
 import io.orthant.client.OrthantException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -15,6 +16,8 @@ final class RetriedCall<T> {
     /** The client has already retried for its whole timeout; this only prevents a spin. */
     private static final long RETRY_PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
+    private static final long POLL_PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+
     private final String description;
     private final Supplier<CompletableFuture<T>> sender;
     private @Nullable CompletableFuture<T> attempt;
@@ -25,6 +28,21 @@ final class RetriedCall<T> {
         this.description = description;
         this.sender = sender;
         attempt = sender.get();
+    }
+
+    /** Repeats {@code query}, which blocks, until it succeeds or a retry cannot help. */
+    static <T> T awaitQuery(String description, Supplier<T> query) {
+        return new RetriedCall<>(description, () -> CompletableFuture.supplyAsync(query, Runnable::run)).awaitResult();
+    }
+
+    /** Like {@link #pollResult}, but blocks until there is a result. */
+    T awaitResult() {
+        T result = pollResult();
+        while (result == null) {
+            LockSupport.parkNanos(POLL_PERIOD_NANOS);
+            result = pollResult();
+        }
+        return result;
     }
 
     /**

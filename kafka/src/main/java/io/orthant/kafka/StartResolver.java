@@ -6,6 +6,7 @@ import io.orthant.client.api.StreamPosition;
 import io.orthant.server.replica.streams.OverflowMarker;
 import io.orthant.server.replica.streams.PositionMap;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -34,8 +35,9 @@ final class StartResolver {
      * @param positions those of the ranges, once {@code creation} has applied; all have one epoch
      * @param lowest has the highest partition count of all ranges, and their lowest ordered one
      * @param creation the seek for the ranges that lack the stream
-     * @param cleanup the deletion of a cursor, which must follow the creation
+     * @param cleanup the deletions of a cursor and of the record of a compaction, which must follow the creation
      * @param overflows those whose report an earlier consumer has not confirmed
+     * @param hasFinalCommit whether Kafka's commit states that no later record is applied
      */
     record Start(
             PositionMap positions,
@@ -43,7 +45,8 @@ final class StartResolver {
             PartitionPosition highest,
             List<StreamChange> creation,
             List<StreamChange> cleanup,
-            List<OverflowMarker> overflows) {}
+            List<OverflowMarker> overflows,
+            boolean hasFinalCommit) {}
 
     private final KafkaIngest.Settings settings;
     private final KafkaGroup group;
@@ -57,6 +60,7 @@ final class StartResolver {
 
     /** @param streams must have been read after {@code commit}, which follows the creation of a stream */
     Start resolveStart(TopicPartition partition, @Nullable OffsetAndMetadata commit, Map<String, PositionMap> streams) {
+        List<StreamChange> cleanup = new ArrayList<>(checkEarlierCompaction(partition.topic(), streams));
         String stream = group.getStream(partition);
         String cursorStream = stream + KafkaGroup.PRODUCER_SUFFIX;
         StreamPosition cursor =
@@ -73,6 +77,9 @@ final class StartResolver {
         }
         List<PartitionPosition> parsed = parsePositions(positions);
         group.verifier.requireSameLog(partition, parsed.getLast());
+        if (cursor.epoch() > 0) {
+            cleanup.add(StreamChange.ofDelete(cursorStream, cursor.epoch()));
+        }
         return new Start(
                 positions,
                 parsed.getFirst()
@@ -84,9 +91,26 @@ final class StartResolver {
                                         .orElseThrow()),
                 parsed.getLast(),
                 creation,
-                cursor.epoch() == 0 ? List.of() : List.of(StreamChange.ofDelete(cursorStream, cursor.epoch())),
+                cleanup,
                 OverflowMarker.listMarkers(
-                        stream, streams.getOrDefault(OverflowMarker.getMarkerStream(stream), PositionMap.ABSENT)));
+                        stream, streams.getOrDefault(OverflowMarker.getMarkerStream(stream), PositionMap.ABSENT)),
+                CommitMetadata.of(commit).isFinal());
+    }
+
+    /** Returns the deletion of the record that {@code topic} was compacted, if there is one and the options accept the loss. */
+    private List<StreamChange> checkEarlierCompaction(String topic, Map<String, PositionMap> streams) {
+        String stream = CompactionException.getStream(group.groupId, group.topics.getTopicId(topic));
+        PositionMap positions = streams.get(stream);
+        if (positions == null) {
+            return List.of();
+        }
+        if (!settings.allowsCompaction()) {
+            throw new KafkaException(
+                    "topic " + topic + " was compacted while group " + group.groupId + " had not read all of"
+                            + " it, so updates may be missing; produce the updates since the group's offsets again or reload their"
+                            + " tags, and pass --allow-compaction once");
+        }
+        return List.of(StreamChange.ofDelete(stream, positions.getMaxEpoch()));
     }
 
     /** A range from before a seek may lack records that the seek has skipped, or have those that it should repeat. */

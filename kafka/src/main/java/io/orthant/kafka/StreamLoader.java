@@ -117,6 +117,7 @@ final class StreamLoader {
                 .toList();
         List<StreamChange> deletions = starts.values().stream()
                 .flatMap(start -> start.cleanup().stream())
+                .distinct()
                 .toList();
         RetriedCall<?> call = new RetriedCall<>(
                 "Storing the first offsets in all ranges again",

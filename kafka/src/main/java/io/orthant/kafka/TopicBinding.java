@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
@@ -212,14 +213,22 @@ final class TopicBinding {
     private void requireNoCompaction(CompletableFuture<Map<ConfigResource, Config>> configs) {
         String failureMessage =
                 "cannot read the cleanup.policy of " + topics + ", which needs the DescribeConfigs permission";
+        Map<String, String> policiesByTopic = new TreeMap<>();
         awaitResult(configs, failureMessage).forEach((topic, config) -> {
             ConfigEntry policy = config.get(TopicConfig.CLEANUP_POLICY_CONFIG);
             if (policy != null && policy.value().contains(TopicConfig.CLEANUP_POLICY_COMPACT)) {
-                throw new KafkaException(
-                        "topic " + topic.name() + " has cleanup.policy=" + policy.value()
-                                + ", so Kafka deletes every update but the last of each record key; use a topic with"
-                                + " cleanup.policy=delete, or pass --allow-compaction if each key stands for one user and one tag");
+                policiesByTopic.put(topic.name(), policy.value());
             }
         });
+        if (!policiesByTopic.isEmpty()) {
+            Map.Entry<String, String> first =
+                    policiesByTopic.entrySet().iterator().next();
+            throw new CompactionException(
+                    "topic " + first.getKey() + " has cleanup.policy=" + first.getValue()
+                            + ", so Kafka deletes every update but the last of each record key, and unread ones may be lost already;"
+                            + " use a topic with cleanup.policy=delete, or pass --allow-compaction if it has no increments and each"
+                            + " key stands for one user and one tag",
+                    policiesByTopic.keySet().stream().map(this::getTopicId).toList());
+        }
     }
 }

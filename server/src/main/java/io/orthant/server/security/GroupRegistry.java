@@ -3,8 +3,8 @@ package io.orthant.server.security;
 import io.orthant.client.ErrorCode;
 import io.orthant.client.OrthantException;
 import io.orthant.client.api.Group;
-import io.orthant.client.api.Json;
 import io.orthant.server.placement.cluster.CommandOptions;
+import io.orthant.server.placement.cluster.Release;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -39,7 +39,7 @@ public final class GroupRegistry {
                         throw new OrthantException(
                                 ErrorCode.LIMIT_EXCEEDED, "the limit is " + MAX_GROUP_COUNT + " groups");
                     }
-                    return Json.MAPPER.valueToTree(group).toString();
+                    return groups.encodeGroup(group, tokens.getFeatureVersion() >= Release.SECOND_FEATURE_VERSION);
                 },
                 options);
     }

@@ -1,11 +1,15 @@
 package io.orthant.server.security;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.orthant.client.ErrorCode;
+import io.orthant.client.OrthantException;
 import io.orthant.client.api.Group;
 import io.orthant.client.api.Json;
 import io.orthant.server.coordinator.read.context.ReadScope;
 import java.util.Comparator;
 import java.util.EnumSet;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -23,7 +27,13 @@ final class GroupTable {
 
     private static final Logger LOGGER = LoggerFactory.getLogger(GroupTable.class);
 
+    /** A field beside those of the group. Without it, the namespace follows the rights, as in release 0.4.0. */
+    private static final String SHARES_NAMESPACE_FIELD = "shares_namespace";
+
     private final Map<String, Group> groupsByName = new TreeMap<>();
+
+    /** The groups whose members have the producer IDs and streams of the tokens without a prefix. */
+    private final Set<String> namespaceSharingNames = new HashSet<>();
 
     GroupTable(Map<String, String> metadata) {
         metadata.forEach((key, value) -> {
@@ -31,6 +41,9 @@ final class GroupTable {
                 try {
                     Group group = Json.MAPPER.readValue(value, Group.class);
                     groupsByName.put(group.name(), group);
+                    if (Json.MAPPER.readTree(value).path(SHARES_NAMESPACE_FIELD).asBoolean(canWriteAllTags(group))) {
+                        namespaceSharingNames.add(group.name());
+                    }
                 } catch (JsonProcessingException e) {
                     LOGGER.warn("Ignoring {}, which this version cannot read", key);
                 }
@@ -44,6 +57,37 @@ final class GroupTable {
 
     boolean hasGroup(String name) {
         return groupsByName.containsKey(name);
+    }
+
+    /**
+     * Returns the stored form of {@code group}, with the namespace of the group that it replaces. A new group has its own unless it has
+     * the role admin, so that a later write prefix separates it from the other writers.
+     *
+     * @param canStoreNamespace false while a node of release 0.4.0 may read the value
+     */
+    String encodeGroup(Group group, boolean canStoreNamespace) {
+        boolean sharesNamespace =
+                hasGroup(group.name()) ? namespaceSharingNames.contains(group.name()) : hasRole(group, Role.ADMIN);
+        ObjectNode value = Json.MAPPER.valueToTree(group);
+        if (canStoreNamespace) {
+            return value.put(SHARES_NAMESPACE_FIELD, sharesNamespace).toString();
+        }
+        Group replaced = groupsByName.get(group.name());
+        if (replaced != null && canWrite(replaced) && canWrite(group) && sharesNamespace != canWriteAllTags(group)) {
+            throw new OrthantException(
+                    ErrorCode.CONFLICT,
+                    "write_prefixes: until every node runs release 0.5.0, a group cannot gain its first one or lose its last one,"
+                            + " since its retries would apply twice; finish the upgrade, or take the role write away");
+        }
+        return value.toString();
+    }
+
+    private static boolean canWrite(Group group) {
+        return hasRole(group, Role.WRITE) || hasRole(group, Role.ADMIN);
+    }
+
+    private static boolean canWriteAllTags(Group group) {
+        return canWrite(group) && group.writePrefixes().isEmpty();
     }
 
     /** Returns the names of the groups of a user whose groups claim has {@code claimValues}. */
@@ -131,7 +175,7 @@ final class GroupTable {
                 : Stream.concat(group.readPrefixes().stream(), group.writePrefixes().stream());
     }
 
-    private static Principal withRights(
+    private Principal withRights(
             Principal principal, Set<Role> roles, boolean allowsNewUsers, @Nullable GroupLimits limits) {
         return new Principal(
                 principal.name(),
@@ -141,6 +185,7 @@ final class GroupTable {
                 allowsNewUsers,
                 principal.groups(),
                 principal.expiresAt(),
-                limits);
+                limits,
+                Objects.requireNonNull(principal.groups()).stream().noneMatch(namespaceSharingNames::contains));
     }
 }

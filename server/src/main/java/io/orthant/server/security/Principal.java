@@ -1,5 +1,6 @@
 package io.orthant.server.security;
 
+import com.fasterxml.jackson.annotation.JsonIgnore;
 import io.orthant.server.coordinator.read.context.ReadScope;
 import io.orthant.server.coordinator.write.protocol.TagScope;
 import java.util.List;
@@ -15,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param allowNewUsers whether the holder's additions may make users known. It is never null: tokens that were stored without it may
  * @param groups unless null, {@link GroupTable} derives {@code roles}, {@code allowNewUsers} and {@code limits} from these
  * @param expiresAt an ISO 8601 instant, or null
+ * @param hasGroupNamespace whether producer IDs and streams are those of {@code groups}; derived like {@code limits}
  */
 public record Principal(
         String name,
@@ -24,7 +26,8 @@ public record Principal(
         Boolean allowNewUsers,
         @Nullable List<String> groups,
         @Nullable String expiresAt,
-        @Nullable GroupLimits limits) {
+        @Nullable GroupLimits limits,
+        @JsonIgnore boolean hasGroupNamespace) {
     /** Every caller of a node that runs without authentication. */
     public static final Principal ANONYMOUS = ofAdmin("anonymous");
 
@@ -36,7 +39,7 @@ public record Principal(
     }
 
     private static Principal ofAdmin(String name) {
-        return new Principal(name, List.of(Role.ADMIN), null, null, true, null, null, null);
+        return new Principal(name, List.of(Role.ADMIN), null, null, true, null, null, null, false);
     }
 
     public boolean hasRole(Role role) {
@@ -51,11 +54,15 @@ public record Principal(
                         Objects.requireNonNullElse(limits.minAudienceSize(), 0L));
     }
 
-    /** The namespace of groups follows their names, so that retries and streams survive a change of their prefixes. No prefix has a line break. */
+    /** The namespace of groups follows their names, so that retries and streams survive a change of their rights. No prefix has a line break. */
     public TagScope toWriteScope() {
-        return limits == null || limits.writePrefixes() == null || groups == null
-                ? new TagScope(tagPrefix, allowNewUsers)
-                : new TagScope(limits.writePrefixes(), allowNewUsers, "\n" + String.join("\n", groups));
+        if (groups == null) {
+            return new TagScope(tagPrefix, allowNewUsers);
+        }
+        return new TagScope(
+                limits == null || limits.writePrefixes() == null ? List.of() : limits.writePrefixes(),
+                allowNewUsers,
+                hasGroupNamespace ? "\n" + String.join("\n", groups) : "");
     }
 
     /** Names the client that the schedulers charge. The members of a group with a share are spread over that many clients. */

@@ -166,6 +166,7 @@ final class ProviderTokenVerifier {
                 false,
                 groups.listGroupNames(values.map(String::valueOf).collect(Collectors.toSet())),
                 claims.getExpirationTime().toInstant().toString(),
-                null));
+                null,
+                false));
     }
 }

@@ -340,6 +340,10 @@ public final class TokenRegistry {
                 .thenCompose(_ -> storeOnAllNodes(REVOCATION_STORE_TIMEOUT, startNanos, options.timeout()));
     }
 
+    int getFeatureVersion() {
+        return view.getFeatureVersion();
+    }
+
     boolean isEnabled() {
         return bootstrapHash != null;
     }

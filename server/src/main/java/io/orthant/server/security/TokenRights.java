@@ -33,6 +33,7 @@ public record TokenRights(
                                 .plus(lifetime)
                                 .truncatedTo(ChronoUnit.MILLIS)
                                 .toString(),
-                null);
+                null,
+                false);
     }
 }

@@ -8,11 +8,14 @@ import io.orthant.testkit.cluster.Waits;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import org.apache.kafka.clients.admin.AlterConfigOp;
+import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
 import org.junit.jupiter.api.Test;
 
@@ -83,6 +86,46 @@ class KafkaRetentionTest extends KafkaTestBase {
 
         assertThatThrownBy(() -> ingestToEnd("compacted"))
                 .hasMessageContaining("use a topic with cleanup.policy=delete");
+    }
+
+    @Test
+    void compactionIsReportedAlsoAfterThePolicyIsSetBack() throws Exception {
+        String topic = "was_compacted";
+        broker.createTopic(topic, 2);
+        broker.produceAdds(topic, 0, 1);
+        RunningIngest running = new Ingest(topic).startThread(false);
+        broker.awaitCommittedOffsets(topic, 1);
+        setCleanupPolicy(topic, "compact");
+        assertThatThrownBy(running.run()::get).hasMessageContaining("has cleanup.policy=compact");
+        setCleanupPolicy(topic, "delete");
+
+        assertThatThrownBy(() -> ingestToEnd(topic))
+                .hasMessageContainingAll("was compacted", "--allow-compaction once");
+
+        new Ingest(topic).allowCompaction().runToEnd();
+        broker.produceAdds(topic, 1, 2);
+        assertThat(ingestToEnd(topic)).isOne();
+    }
+
+    private static void setCleanupPolicy(String topic, String policy) throws Exception {
+        ConfigResource resource = new ConfigResource(ConfigResource.Type.TOPIC, topic);
+        ConfigEntry entry = new ConfigEntry("cleanup.policy", policy);
+        broker.admin
+                .incrementalAlterConfigs(Map.of(resource, List.of(new AlterConfigOp(entry, AlterConfigOp.OpType.SET))))
+                .all()
+                .get();
+        Waits.waitUntil(
+                "the broker has the policy",
+                Duration.ofMinutes(1),
+                () -> policy.equals(broker.admin
+                        .describeConfigs(List.of(resource))
+                        .all()
+                        .toCompletionStage()
+                        .toCompletableFuture()
+                        .join()
+                        .get(resource)
+                        .get(entry.name())
+                        .value()));
     }
 
     @Test

@@ -78,6 +78,24 @@ class KafkaRightsTest extends KafkaTestBase {
         assertThat(admin.listUsers(topic, 10, QueryOptions.DEFAULT).userIds()).containsExactly(1, 3);
     }
 
+    @Test
+    void positionSurvivesTheFirstAndTheLastWritePrefix() throws Exception {
+        String topic = "first_prefix";
+        broker.createTopic(topic, 1);
+        setGroup(topic, List.of(), false);
+        try (OrthantClient member = createMember(topic)) {
+            for (List<String> prefixes : List.of(List.<String>of(), List.of(topic), List.<String>of())) {
+                setGroup(topic, prefixes, false);
+                broker.produceValue(
+                        topic, 0, "{\"op\":\"increment\",\"tag\":\"first_prefix\",\"user_id\":7,\"value\":1}");
+                broker.flushRecords();
+                new Ingest(topic).withClient(member).runToEnd();
+            }
+        }
+
+        assertThat(admin.count("first_prefix == 3")).isOne();
+    }
+
     private static void setGroup(String name, List<String> writePrefixes, boolean allowsNewUsers) {
         admin.getAdmin()
                 .putGroup(new Group(

@@ -146,6 +146,80 @@ class KafkaSeekTest extends KafkaTestBase {
         }
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+            put    | true  | 'op':'put','tag':'TAG:a','value':100,'user_id':41
+            remove | true  | 'op':'remove','tag':'TAG:a','user_id':'41'
+            delete | true  | 'op':'delete','user_id':41,'ts':1
+            assign | true  | 'op':'assign','prefix':'TAG:','tag':'TAG:b','user_id':41
+            add    | false | 'op':'add','tag':'TAG:a','user_id':41
+            other  | false | 'op':'put','tag':'TAG:a','value':100,'user_id':42
+            """)
+    void seekBackIsRefusedIfItWouldUndoAnIncrement(String name, boolean isRefused, String fields) throws Exception {
+        String topic = "undone_" + name;
+        produceRecords(
+                topic,
+                "{" + fields.replace("TAG", topic) + "}",
+                "{'op':'increment','tag':'" + topic + ":a','user_id':41,'value':5}");
+        new Ingest(topic).withIgnoredFields("ts").runToEnd();
+
+        if (isRefused) {
+            assertThatThrownBy(() -> seekGroup(topic, new Target.Earliest()))
+                    .hasMessageContainingAll(
+                            "would undo the applied increment", "seek to offset 1", "--repeat-increments");
+            assertThat(readPosition(topic).offset()).isEqualTo(2);
+        }
+        long offset = isRefused ? 1 : 0;
+        assertThat(seekGroup(topic, new Target.Offset(offset))).containsValue(offset);
+    }
+
+    /** Deleting the position has the effect of a token with another prefix. */
+    @Test
+    void seekToTheCommitNeedsAFinalOneIfIncrementsFollow() throws Exception {
+        String topic = "final_commit";
+        String increment = "{'op':'increment','tag':'final_commit','user_id':43,'value':1}";
+        produceRecords(topic, increment);
+        ingestToEnd(topic);
+        appendRecords(topic, increment);
+        restorePosition(topic, StreamPosition.ABSENT);
+
+        assertThatThrownBy(() -> seekGroup(topic, new Target.Earliest()))
+                .hasMessageContaining("offset 0 of final_commit-0 is an increment");
+        assertThat(seekGroup(topic, new Target.GroupOffset())).containsValue(1L);
+
+        assertThatThrownBy(() -> ingestToEnd(
+                        topic,
+                        interceptUpdates((changes, updates) ->
+                                client.changeStreamsAsync(changes, updates).thenCompose(_ -> createCrash()))))
+                .hasMessageContaining("crash");
+        assertThatThrownBy(() -> seekGroup(topic, new Target.Earliest()))
+                .hasMessageContaining("only some ranges have passed it");
+        restorePosition(topic, StreamPosition.ABSENT);
+        assertThatThrownBy(() -> seekGroup(topic, new Target.GroupOffset()))
+                .hasMessageContainingAll(
+                        "offset 1 of final_commit-0 is an increment", "--stop-at-end", "--repeat-increments");
+    }
+
+    @Test
+    void seekToAFutureTimeIsRefused() throws Exception {
+        String topic = "future_time";
+        broker.createTopic(topic, 1);
+
+        assertThatThrownBy(() -> seekGroup(topic, new Target.Time(Instant.now().plus(Duration.ofDays(1)))))
+                .hasMessageContaining("is in the future");
+    }
+
+    @Test
+    void consumerWithOtherStreamsThanTheSeekDoesNotStartAtZero() throws Exception {
+        String topic = "seek_of_other_token";
+        broker.createTopic(topic, 1);
+        broker.produceAdds(topic, 0, 2);
+        seekGroup(topic, new Target.Offset(1));
+        restorePosition(topic, StreamPosition.ABSENT);
+
+        assertThatThrownBy(() -> ingestToEnd(topic)).hasMessageContaining("has no position");
+    }
+
     @Test
     void offsetThatWasCopiedFromAnotherKafkaClusterIsRefused() throws Exception {
         broker.createTopic("mirrored", 1);

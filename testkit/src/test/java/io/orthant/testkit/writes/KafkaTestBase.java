@@ -16,6 +16,7 @@ import io.orthant.kafka.GroupSeeker.Target;
 import io.orthant.kafka.GroupSettings;
 import io.orthant.kafka.KafkaIngest;
 import io.orthant.kafka.StreamSender;
+import io.orthant.server.ingest.batch.IdScheme;
 import io.orthant.testkit.cluster.TestCluster;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -145,7 +146,7 @@ abstract class KafkaTestBase {
         }
 
         GroupSeeker createSeeker() {
-            return new GroupSeeker(createGroupSettings(), sender);
+            return new GroupSeeker(createGroupSettings(), IdScheme.of(target.getIdType()), sender);
         }
 
         long runToEnd() throws IOException {
@@ -278,6 +279,19 @@ abstract class KafkaTestBase {
                         .start()
                         .waitFor())
                 .isZero();
+    }
+
+    /** Creates {@code topic} with one partition. Single quotes in {@code values} stand for double ones. */
+    static void produceRecords(String topic, String... values) throws Exception {
+        broker.createTopic(topic, 1);
+        appendRecords(topic, values);
+    }
+
+    static void appendRecords(String topic, String... values) throws Exception {
+        for (String value : values) {
+            broker.produceValue(topic, 0, value.replace('\'', '"'));
+        }
+        broker.flushRecords();
     }
 
     static long[] listUsers(String tag) {

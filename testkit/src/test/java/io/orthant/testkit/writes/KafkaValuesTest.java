@@ -7,12 +7,15 @@ import io.orthant.client.ErrorCode;
 import io.orthant.client.OrthantException;
 import io.orthant.client.api.RowRules;
 import io.orthant.client.api.TableColumns;
+import io.orthant.client.api.Update;
 import io.orthant.kafka.GroupSeeker.Target;
+import java.math.BigDecimal;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -156,11 +159,32 @@ class KafkaValuesTest extends KafkaTestBase {
                 .contains("\"offset\":1", "from this offset to 1 was not applied");
     }
 
-    private static void produceRecords(String topic, String... values) throws Exception {
-        broker.createTopic(topic, 1);
-        for (String value : values) {
-            broker.produceValue(topic, 0, value.replace('\'', '"'));
-        }
-        broker.flushRecords();
+    @Test
+    void overflowOfALateRequestOfThePreviousOwnerIsReported(@TempDir Path directory) throws Exception {
+        String topic = "late_overflow";
+        client.update(List.of(Update.put(topic, new long[] {11}, List.of(new BigDecimal("9e11")))));
+        produceRecords(topic, "{'op':'increment','tag':'late_overflow','user_id':11,'value':9e11}");
+        AtomicReference<Runnable> lateRequest = new AtomicReference<>();
+        assertThatThrownBy(() -> ingestToEnd(topic, interceptUpdates((changes, updates) -> {
+                    lateRequest.set(
+                            () -> client.changeStreamsAsync(changes, updates).join());
+                    return createCrash();
+                })))
+                .hasMessageContaining("crash");
+        appendRecords(topic, "{'op':'increment','tag':'late_overflow','user_id':11,'value':8e11}");
+        Path deadLetters = directory.resolve("dead-letters.jsonl");
+
+        new Ingest(topic)
+                .withDeadLetters(deadLetters)
+                .withSender(interceptUpdates((changes, updates) -> {
+                    lateRequest.getAndSet(() -> {}).run();
+                    return client.changeStreamsAsync(changes, updates);
+                }))
+                .runToEnd();
+
+        assertThat(Files.readAllLines(deadLetters))
+                .satisfiesExactly(
+                        line -> assertThat(line).contains("\"offset\":0"),
+                        line -> assertThat(line).contains("\"offset\":1"));
     }
 }

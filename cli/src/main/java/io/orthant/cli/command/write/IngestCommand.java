@@ -8,6 +8,7 @@ import io.orthant.kafka.GroupSeeker;
 import io.orthant.kafka.GroupSeeker.Target;
 import io.orthant.kafka.GroupSettings;
 import io.orthant.kafka.KafkaIngest;
+import io.orthant.server.ingest.batch.IdScheme;
 import java.io.IOException;
 import java.io.StringReader;
 import java.nio.file.Path;
@@ -108,7 +109,8 @@ public final class IngestCommand {
 
         @Option(
                 names = "--allow-compaction",
-                description = "Read compacted topics. Correct only if each record key stands for one user and one tag.")
+                description =
+                        "Read compacted topics. Correct only without increments, and if each key stands for one user and one tag.")
         private boolean allowsCompaction;
 
         @Option(
@@ -226,7 +228,8 @@ public final class IngestCommand {
             }
             GroupSettings settings = group.createSettings(topics);
             try (OrthantClient client = connection.connect()) {
-                GroupSeeker seeker = new GroupSeeker(settings, client::changeStreamsAsync);
+                GroupSeeker seeker =
+                        new GroupSeeker(settings, IdScheme.of(client.getIdType()), client::changeStreamsAsync);
                 if (action.isDeletion) {
                     System.out.println("Deleted the positions in " + seeker.deleteGroup() + " partitions.");
                 } else {

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * The tags that a token may change. Each check throws {@code forbidden}, and takes normalized names.
  *
  * @param prefixes none allows every write
- * @param namespaceKey scopes with the same key share their producer IDs and streams
+ * @param namespaceKey scopes with the same key share their producer IDs and streams. The empty key adds nothing to their names
  * @param allowsNewUsers if false, additions skip unknown users, so that the token cannot change {@code ALL}
  */
 public record TagScope(List<String> prefixes, boolean allowsNewUsers, String namespaceKey) {
@@ -81,9 +81,9 @@ public record TagScope(List<String> prefixes, boolean allowsNewUsers, String nam
         }
     }
 
-    /** Gives each prefix its own producer IDs, since a high sequence makes the ranges skip the writes of another with that ID. */
+    /** Gives each namespace its own producer IDs, since a high sequence makes the ranges skip the writes of another with that ID. */
     public WriteOptions qualifyProducer(WriteOptions options) {
-        if (prefixes.isEmpty() || options.producerId() == null) {
+        if (namespaceKey.isEmpty() || options.producerId() == null) {
             return options;
         }
         return new WriteOptions(
@@ -92,7 +92,7 @@ public record TagScope(List<String> prefixes, boolean allowsNewUsers, String nam
 
     /** Returns what precedes the producer IDs and stream names of this scope inside the cluster. */
     public String getNamespace() {
-        if (prefixes.isEmpty()) {
+        if (namespaceKey.isEmpty()) {
             return "";
         }
         byte[] hash = Checksums.createSha256().digest(namespaceKey.getBytes(StandardCharsets.UTF_8));
