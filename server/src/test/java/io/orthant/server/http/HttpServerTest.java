@@ -99,6 +99,13 @@ class HttpServerTest {
                         Input.JSON,
                         request -> CompletableFuture.completedFuture(
                                 request.getParameters().summarize())),
+                Endpoint.ofApi(
+                        "/tags",
+                        Role.COUNT,
+                        Input.QUERY_STRING,
+                        List.of(Fields.TAGS),
+                        Execution.INLINE,
+                        request -> CompletableFuture.completedFuture(request.getParameters().require(Fields.TAGS).size())),
                 createEndpoint("/pending", Input.JSON, request -> request.cancelOnDisconnect(pendingResult)),
                 createEndpoint("/upload", Input.STREAM, request -> {
                     uploadBody.complete(request.getBodyStream());
@@ -292,6 +299,13 @@ class HttpServerTest {
 
         assertThat(Files.size(directory.resolve("audit.log"))).isBetween(600_000L, 603_000L);
         assertThat(exchange(formatPost("/audited", CLOSE, "{}"))).startsWith("HTTP/1.1 403");
+    }
+
+    @Test
+    void queryStringKeepsAllItsParameters() throws IOException {
+        assertThat(exchange("GET /v1/tags?" + "tags=a&".repeat(1200) + "tags=z HTTP/1.1\r\n" + CLOSE + "\r\n"))
+                .startsWith("HTTP/1.1 200")
+                .contains("\r\n\r\n1201");
     }
 
     @Test
