@@ -41,3 +41,17 @@ Such a name sorts by its first group, so a range that reaches 1,000 scans from 1
 
 **Old logs.** A save holds its expression as text, and a log entry does not name its format. A new variant of the operation would have doubled every `instanceof Save`. So a new save
 whose meaning differs between the two readings starts with a control character, and text without it is read as before.
+
+## One varying field
+
+The list of refused spellings failed a second time ([the bug](bugs/tag-range-varies-every-number.md)). Now a grammar says what may span several numbers: a day, a period, a time, a version or a bucket.
+Everything else is one integer between literal text, and is refused if another number could belong to it. An unknown spelling so gives an error instead of a wrong count.
+
+| Question | Choice | Other option |
+|---|---|---|
+| Is a common numbered suffix always literal? | Only after a colon or a whole day, and not after a year | Always: `S01E01 TO S03E01`, `year=2027/month=1/day=9` and `1,000,000 TO 2,000,000` were right in 0.4.0, and would silently have shrunk |
+| `age:18-24 TO age:35-44` differs in two numbers | A bucket is a field if its four ends ascend | Refusing it breaks the commonest attribute |
+| `Q1-2026 TO Q4-2026` has one literal reading | Refused, as the manual promised | Accepting it would work until the first window across a year |
+| `2027-01-01-00 TO 2027-01-08-00` | Refused: an hour or a store | With a colon it is literal, since colons separate the parts of names |
+
+Still misread, since no structure tells them apart: a month after a year and `_` against a store's number (`2025_12`), and a year of two digits after one number (`Q2-26 TO Q2-27`).

@@ -1,49 +1,43 @@
 package io.orthant.bitmap.expression;
 
-import java.time.DateTimeException;
 import java.time.LocalDate;
+import java.time.YearMonth;
 import java.time.temporal.ChronoUnit;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
-/** A tag range whose bounds differ in one ISO date, and have {@code prefix} before it and {@code suffix} after it. */
-public record DateRange(String prefix, LocalDate firstDay, int dayCount, String suffix) {
-    private static final Pattern DATE = Pattern.compile("(?<![0-9])[0-9]{4}-[0-9]{2}-[0-9]{2}(?![0-9])");
-    private static final int DATE_LENGTH = "2027-01-31".length();
+/** The days of a tag range whose bounds vary in an ISO date, with {@code prefix} before it, and {@code suffix} after it and its time. */
+public record DateRange(String prefix, LocalDate firstDay, int dayCount, boolean hasTime, String suffix) {
+    private static final Pattern DATE = Pattern.compile("([0-9]{4}-(?:0[1-9]|1[0-2]))-([0-9]{2})");
 
-    /** Returns null if the bounds of {@code range} are not two dates. */
-    public static @Nullable DateRange find(Expression.TagRange range) {
-        String first = range.first();
-        String last = range.last();
-        if (first.length() != last.length() || first.length() < DATE_LENGTH) {
+    /** Returns null unless {@code field} spans at least one day of the calendar. A bound such as {@code 2027-02-31} need not be one. */
+    static @Nullable DateRange find(VaryingField field) {
+        Matcher first = DATE.matcher(field.first());
+        Matcher last = DATE.matcher(field.last());
+        if (!first.lookingAt() || !last.lookingAt()) {
             return null;
         }
-        for (Matcher date = DATE.matcher(first); date.find(); ) {
-            String prefix = first.substring(0, date.start());
-            String suffix = first.substring(date.end());
-            if (last.startsWith(prefix) && last.endsWith(suffix)) {
-                LocalDate firstDay = parseDate(first, date.start());
-                LocalDate lastDay = parseDate(last, date.start());
-                return firstDay == null || lastDay == null
-                        ? null
-                        : new DateRange(prefix, firstDay, (int) ChronoUnit.DAYS.between(firstDay, lastDay) + 1, suffix);
-            }
-        }
-        return null;
+        YearMonth firstMonth = YearMonth.parse(first.group(1));
+        YearMonth lastMonth = YearMonth.parse(last.group(1));
+        LocalDate firstDay = firstMonth
+                .atDay(1)
+                .plusDays(Math.clamp(Integer.parseInt(first.group(2)) - 1L, 0, firstMonth.lengthOfMonth()));
+        LocalDate endDay =
+                lastMonth.atDay(1).plusDays(Math.min(Integer.parseInt(last.group(2)), lastMonth.lengthOfMonth()));
+        int dayCount = (int) ChronoUnit.DAYS.between(firstDay, endDay);
+        // A tag need not have the Z of a time in UTC.
+        String suffix = field.hasTime() && field.suffix().equals("Z") ? "" : field.suffix();
+        return dayCount < 1 ? null : new DateRange(field.prefix(), firstDay, dayCount, field.hasTime(), suffix);
     }
 
-    /** Returns the tag of the day with the index {@code dayIndex}. Without a suffix, the range also selects the tags that start with it. */
+    /** Returns the text with which the tags of the day with the index {@code dayIndex} start. */
+    public String getDayPrefix(int dayIndex) {
+        return prefix + firstDay.plusDays(dayIndex);
+    }
+
+    /** Returns the tag of that day, without a time. Without a suffix, the range also selects the tags that start with it. */
     public String getDayTag(int dayIndex) {
-        return prefix + firstDay.plusDays(dayIndex) + suffix;
-    }
-
-    /** Returns null for a day that no calendar has, such as the bound {@code 2027-02-31}. */
-    private static @Nullable LocalDate parseDate(String name, int start) {
-        try {
-            return LocalDate.parse(name.subSequence(start, start + DATE_LENGTH));
-        } catch (DateTimeException e) {
-            return null;
-        }
+        return getDayPrefix(dayIndex) + suffix;
     }
 }

@@ -29,7 +29,7 @@ public sealed interface Expression {
             this(first, last, TagBounds.of(first, last));
         }
 
-        /** Ends before the first digit, since a number in between may have other digits or leading zeros. */
+        /** Ends before the first digit, since in a log of format 4 a number in between may have other digits or leading zeros. */
         @Override
         public String prefix() {
             int length = 0;

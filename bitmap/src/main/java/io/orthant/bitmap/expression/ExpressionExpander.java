@@ -48,6 +48,10 @@ public final class ExpressionExpander {
         return text.indexOf('@') >= 0 || text.indexOf('{') >= 0;
     }
 
+    public static boolean hasRelativeDate(String text) {
+        return text.indexOf('{') >= 0 && RELATIVE_DATE.matcher(text).find();
+    }
+
     /** Returns the names of the definitions that the valid expression {@code text} uses directly. */
     public static Set<String> listReferences(String text) {
         ExpressionExpander expander = new ExpressionExpander(_ -> "", LocalDate.EPOCH);

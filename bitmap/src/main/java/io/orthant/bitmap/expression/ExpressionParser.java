@@ -6,6 +6,7 @@ import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
@@ -41,13 +42,16 @@ public final class ExpressionParser {
             new AtomicReferenceArray<>(1 << RECENT_RANGE_BITS);
 
     private final Lexer lexer;
-    private final boolean hasFormat3Ranges;
+
+    /** Creates the bounds of an earlier log format, or is null. */
+    private final @Nullable BiFunction<String, String, TagBounds> earlierBounds;
+
     private int operandCount;
     private int depth;
 
-    private ExpressionParser(String text, boolean hasFormat3Ranges) {
+    private ExpressionParser(String text, @Nullable BiFunction<String, String, TagBounds> earlierBounds) {
         lexer = new Lexer(text);
-        this.hasFormat3Ranges = hasFormat3Ranges;
+        this.earlierBounds = earlierBounds;
     }
 
     /**
@@ -56,12 +60,12 @@ public final class ExpressionParser {
      * @throws ExpressionException if it is malformed or past a limit
      */
     public static Expression parse(String text) {
-        return new ExpressionParser(text, false).parseExpression();
+        return new ExpressionParser(text, null).parseExpression();
     }
 
     /** Parses a tag or a {@code SUM(...)}, and throws like {@link #parse}. */
     public static Quantity parseQuantity(String text) {
-        ExpressionParser parser = new ExpressionParser(text, false);
+        ExpressionParser parser = new ExpressionParser(text, null);
         parser.lexer.readToken();
         Quantity quantity = parser.isAtFunction("sum")
                 ? parser.parseSum()
@@ -72,7 +76,12 @@ public final class ExpressionParser {
 
     /** Parses a save in a log of format 3 or below, whose tag ranges have any bounds and take every name in between. */
     public static Expression parseFormat3(String text) {
-        return new ExpressionParser(text, true).parseExpression();
+        return new ExpressionParser(text, TagBounds::ofAllNames).parseExpression();
+    }
+
+    /** Parses a save in a log of format 4; see {@link Format4Ranges}. */
+    public static Expression parseFormat4(String text) {
+        return new ExpressionParser(text, Format4Ranges::createBounds).parseExpression();
     }
 
     private Expression parseExpression() {
@@ -245,8 +254,8 @@ public final class ExpressionParser {
             throw createMismatch("a tag name after TO", "");
         }
         String last = normalizeValue(TagNames::normalize);
-        if (hasFormat3Ranges) {
-            return acceptOperand(new Expression.TagRange(first, last, TagBounds.ofAllNames(first, last)));
+        if (earlierBounds != null) {
+            return acceptOperand(new Expression.TagRange(first, last, earlierBounds.apply(first, last)));
         }
         return acceptOperand(createTagRange(first, last));
     }
@@ -257,12 +266,13 @@ public final class ExpressionParser {
         if (range != null && range.first().equals(first) && range.last().equals(last)) {
             return range;
         }
-        String problem = TagBounds.findProblem(first, last);
-        if (problem != null) {
-            throw lexer.createError(
-                    "the tag range " + TagNames.describe(first) + " TO " + TagNames.describe(last) + " " + problem);
+        try {
+            range = new Expression.TagRange(first, last);
+            VaryingField.requireAscendingBounds(first, last);
+        } catch (IllegalArgumentException e) {
+            throw lexer.createError("the tag range " + TagNames.describe(first) + " TO " + TagNames.describe(last) + " "
+                    + e.getMessage());
         }
-        range = new Expression.TagRange(first, last);
         RECENT_RANGES.set(index, range);
         return range;
     }

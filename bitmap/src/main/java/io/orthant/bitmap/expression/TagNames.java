@@ -135,6 +135,10 @@ public final class TagNames {
         return (left.length - leftIndex) - (right.length - rightIndex);
     }
 
+    static int compareNaturally(String left, String right) {
+        return compareNaturally(left.getBytes(StandardCharsets.UTF_8), right.getBytes(StandardCharsets.UTF_8));
+    }
+
     static boolean isDigit(int character) {
         return character >= '0' && character <= '9';
     }

@@ -8,8 +8,9 @@ import org.jspecify.annotations.Nullable;
 public record Dimension(@Nullable String prefix, @Nullable List<NamedExpression> expressions) {
     public record NamedExpression(String name, String expression) {}
 
-    /** A semicolon inside a quoted name separates nothing. */
-    private static final Pattern LIST_ITEM = Pattern.compile("(?:([\"'])(?:\\\\.|(?!\\1).)*+\\1|[^;])++");
+    /** A semicolon inside a quoted name separates nothing. As in an expression, any quote of its family closes a typographic one. */
+    private static final Pattern LIST_ITEM = Pattern.compile("(?:([\"'])(?:\\\\.|(?!\\1).)*+\\1"
+            + "|[“”„‟«»](?:\\\\.|[^\"“”„‟«»])*+[\"“”„‟«»]|[‘’‚‛‹›](?:\\\\.|[^'‘’‚‛‹›])*+['‘’‚‛‹›]|[^;])++");
 
     /** Reads a prefix that is followed by {@code *}, or else expressions between semicolons, each of which is its own name. */
     public static Dimension parse(String text) {

@@ -126,6 +126,7 @@ public final class HttpServer implements AutoCloseable {
                                         services.view(),
                                         services.writes(),
                                         new StreamCoordinator(services.view(), services.writes(), services.queries()),
+                                        services.queries(),
                                         services.tagOperations(),
                                         services.definitions(),
                                         services.importer())
@@ -135,7 +136,9 @@ public final class HttpServer implements AutoCloseable {
                         RecoveryEndpoints.listEndpoints(services.recovery()),
                         BackupEndpoints.listEndpoints(services.backups()),
                         RetentionEndpoints.listEndpoints(
-                                new RetentionRules(services.view(), services.admin()), services.admin()),
+                                new RetentionRules(services.view(), services.admin()),
+                                services.admin(),
+                                services.queries()),
                         new MonitoringEndpoints(services.view(), metrics).listEndpoints(),
                         ConsoleEndpoints.listEndpoints())
                 .flatMap(List::stream)

@@ -105,7 +105,8 @@ class HttpServerTest {
                         Input.QUERY_STRING,
                         List.of(Fields.TAGS),
                         Execution.INLINE,
-                        request -> CompletableFuture.completedFuture(request.getParameters().require(Fields.TAGS).size())),
+                        request -> CompletableFuture.completedFuture(
+                                request.getParameters().require(Fields.TAGS).size())),
                 createEndpoint("/pending", Input.JSON, request -> request.cancelOnDisconnect(pendingResult)),
                 createEndpoint("/upload", Input.STREAM, request -> {
                     uploadBody.complete(request.getBodyStream());

@@ -252,7 +252,7 @@ class GroupsTest {
     @Test
     void refusesATagRangeWhoseNumbersCouldLeaveThePrefix() {
         String query = "{'expression': 'ANY(team1/a:1 TO team1/a:2)'}";
-        admin.post("/v1/count", query).expectJson("{'count': 40}");
+        admin.post("/v1/count", query).expectJson("{'count': 20}");
         createMember("numbered", "'roles': ['count'], 'read_prefixes': ['team1/']")
                 .post("/v1/count", query)
                 .expectProblem(403, "forbidden", "first digit");

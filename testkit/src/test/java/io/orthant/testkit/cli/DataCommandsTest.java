@@ -3,6 +3,9 @@ package io.orthant.testkit.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.orthant.client.ErrorCode;
+import io.orthant.client.OrthantClient;
+import io.orthant.client.OrthantException;
 import io.orthant.client.Producer;
 import io.orthant.client.api.RetentionRule;
 import io.orthant.client.api.TagCount;
@@ -18,6 +21,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -255,12 +259,62 @@ class DataCommandsTest {
     }
 
     @Test
+    void refusesTheSyntaxOfExpressionsInLiteralNames() throws IOException {
+        OrthantClient client = cluster.getClient();
+        client.update(List.of(Update.add("literal:2027-01-01", 1)));
+        client.getAdmin().setRetention("literal:", Duration.ofDays(900));
+        Files.writeString(directory.resolve("literal.txt"), "5\n6\n");
+
+        assertThat(List.<ThrowingCallable>of(
+                        () -> client.update(List.of(Update.add("literal:{today}", 1))),
+                        () -> client.saveTag("literal:{ Today - 1 }", "ALL"),
+                        () -> client.dropTags(List.of("literal:{today-90}")),
+                        () -> client.dropTags(List.of("\"literal:2027-01-01\"")),
+                        () -> client.dropPrefix("literal:*"),
+                        () -> client.getAdmin().setRetention("literal:*", Duration.ofDays(1)),
+                        () -> client.getAdmin().deleteRetention("literal")))
+                .allSatisfy(request -> assertThatThrownBy(request)
+                        .isInstanceOfSatisfying(
+                                OrthantException.class,
+                                error -> assertThat(error.getCode()).isEqualTo(ErrorCode.INVALID_REQUEST)));
+        assertThat(List.of(
+                        shell.tryOrthant("import", "literal.txt", "--tag", "literal:{today-1}", "--replace"),
+                        shell.tryOrthant("import", "literal.txt", "--tag-prefix", "literal:{today}:"),
+                        shell.tryOrthant("breakdown", "ALL", "--prefix", "literal:*")))
+                .allSatisfy(result -> {
+                    assertThat(result.exitCode()).isEqualTo(2);
+                    assertThat(result.errors()).contains("only expressions expand");
+                });
+        assertThat(shell.runOrthant("tags", "--prefix", "literal:")).isEqualTo("tag,count\nliteral:2027-01-01,1\n");
+        client.getAdmin().deleteRetention("literal:");
+        client.getAdmin().deleteRetention("literal:");
+    }
+
+    @Test
+    void acceptsTheDocumentedOptionsOfLookupsAndCrosstabs() throws IOException {
+        cluster.getClient().update(List.of(Update.add("men's wear", 2), Update.add("women's wear", 2, 3)));
+
+        assertThat(shell.runOrthant("user", 2, "--explain", "q:a OR absent", "--allow-unknown-tags"))
+                .contains("absent,false");
+        assertThat(shell.runOrthant(
+                        "crosstab",
+                        "q:b",
+                        "--by-expressions",
+                        "“men's wear”; “women's wear”",
+                        "--by-expressions",
+                        "q:b"))
+                .contains("“men's wear”", "“women's wear”");
+    }
+
+    @Test
     void retentionRuleDropsAnIdleTag() throws IOException {
         cluster.getClient().update(List.of(Update.add("expiring:a", 800_001), Update.add("expiring:kept", 800_001)));
+        shell.runOrthant("retention", "set", "expiring:kept", "30min");
+        assertThat(shell.runOrthant("retention", "list")).contains("expiring:kept,1800");
         shell.runOrthant("retention", "set", "expiring:kept", "90d");
         shell.runOrthant("retention", "set", "expiring:", "1s");
         assertThat(shell.runOrthant("retention", "list")).contains("expiring:kept", "7776000");
-        for (String maxIdle : List.of("0", "0s", "90", "a week")) {
+        for (String maxIdle : List.of("0", "0s", "90", "a week", "6m", "6M", "1y")) {
             assertThat(shell.tryOrthant("retention", "set", "expiring:kept", maxIdle)
                             .exitCode())
                     .as(maxIdle)

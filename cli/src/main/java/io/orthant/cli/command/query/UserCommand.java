@@ -33,6 +33,9 @@ public final class UserCommand implements Callable<Integer> {
             description = "Print whether the user matches it and each of its operands.")
     private @Nullable String expression;
 
+    @Option(names = "--allow-unknown-tags", description = "Read an unknown tag as empty instead of failing.")
+    private boolean allowUnknownTags;
+
     @Option(names = "--today", paramLabel = "DATE", description = QueryArguments.TODAY_DESCRIPTION)
     private @Nullable LocalDate today;
 
@@ -45,8 +48,8 @@ public final class UserCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException {
         try (OrthantClient client = connection.connect()) {
-            UserResponse user =
-                    client.lookUpUser(userId, prefix, expression, new QueryOptions(0, null, false, null, today));
+            UserResponse user = client.lookUpUser(
+                    userId, prefix, expression, new QueryOptions(0, null, allowUnknownTags, null, today));
             QueryWarnings.printWarnings(user);
             if (!user.known()) {
                 System.err.println("orthant: warning: the user is " + (user.suppressed() ? "suppressed" : "unknown"));

@@ -1,6 +1,5 @@
 package io.orthant.cli.command.write;
 
-import io.orthant.bitmap.expression.TagNames;
 import io.orthant.cli.command.support.ConnectionOptions;
 import io.orthant.cli.command.support.Terminal;
 import io.orthant.client.OrthantClient;
@@ -31,10 +30,6 @@ public final class DropCommand implements Callable<Integer> {
             throw new IllegalArgumentException("pass either tag names or --prefix");
         }
         try (OrthantClient client = connection.connect()) {
-            tags.stream().filter(tag -> tag.contains("*")).forEach(tag -> requireExistingTag(client, tag));
-            if (prefix != null) {
-                requireLiteralPrefix(client, prefix);
-            }
             int droppedCount = prefix == null ? client.dropTags(tags) : client.dropPrefix(prefix);
             if (droppedCount == DropResponse.UNKNOWN_COUNT) {
                 System.err.println(
@@ -44,24 +39,5 @@ public final class DropCommand implements Callable<Integer> {
             }
         }
         return 0;
-    }
-
-    /** Refuses a prefix that was probably meant as a pattern, and would silently match nothing. */
-    static void requireLiteralPrefix(OrthantClient client, String prefix) {
-        if (prefix.contains("*") && client.listTags(prefix, null, 1).tags().isEmpty()) {
-            throw new IllegalArgumentException(
-                    "no tag starts with " + TagNames.describe(prefix) + "; a prefix is literal, so omit the *");
-        }
-    }
-
-    /** Dropping an absent tag succeeds, so that a drop can be repeated. That would hide a name meant as a pattern. */
-    private static void requireExistingTag(OrthantClient client, String tag) {
-        String name = TagNames.normalize(tag);
-        if (client.listTags(name, null, 1).tags().stream()
-                .noneMatch(existing -> existing.tag().equals(name))) {
-            throw new IllegalArgumentException(
-                    "no tag is named " + TagNames.describe(name)
-                            + ", and drop does not expand *; nothing was dropped. To drop all tags of a prefix, use: orthant drop --prefix PREFIX");
-        }
     }
 }

@@ -18,7 +18,7 @@ import picocli.CommandLine.TypeConversionException;
 
 @Command(name = "retention", description = "Set, delete or list the rules that drop idle tags.")
 public final class RetentionCommand {
-    /** Other options read a bare number as seconds. Here, a user who means days would lose the tags. */
+    /** Other options read a bare number as seconds, and {@code m} as minutes. A user who means days or months would lose the tags. */
     static final class MaxIdleConverter implements ITypeConverter<Duration> {
         @Override
         public Duration convert(String text) {
@@ -26,7 +26,16 @@ public final class RetentionCommand {
                 throw new TypeConversionException(
                         "'" + text + "' needs a unit, such as " + text + "d or " + text + "s");
             }
-            return DurationConverter.parseDuration(text);
+            if (text.matches("[0-9]+[mM]")) {
+                throw new TypeConversionException("'" + text + "' can mean months or minutes; write days, such as 180d"
+                        + " for six months, or minutes, such as 6min");
+            }
+            try {
+                return DurationConverter.parseDuration(text.replaceFirst("(?<=[0-9])min$", "m"));
+            } catch (TypeConversionException e) {
+                throw new TypeConversionException("'" + text + "' is not a duration such as 90d, 12h, 30min or 10s;"
+                        + " write months and years as days");
+            }
         }
     }
 
@@ -37,13 +46,12 @@ public final class RetentionCommand {
             @Parameters(paramLabel = "PREFIX") String prefix,
             @Parameters(
                             paramLabel = "MAX_IDLE",
-                            description = "A duration with its unit, such as 90d or 12h.",
+                            description = "A duration with its unit, such as 90d, 12h or 30min.",
                             converter = MaxIdleConverter.class)
                     Duration maxIdle,
             @Mixin ConnectionOptions connection) {
 
         try (OrthantClient client = connection.connect()) {
-            DropCommand.requireLiteralPrefix(client, prefix);
             client.getAdmin().setRetention(prefix, maxIdle);
         }
     }

@@ -298,6 +298,10 @@ public final class QueryCoordinator {
         boolean isRoaring = format == ExportFormat.ROARING64;
         long clientId = options.clientId();
         return submitExport(options, context -> {
+            OrthantException error = CheckedJob.findUpgradeError(parsed.operands(), context);
+            if (error != null) {
+                return CompletableFuture.failedFuture(error);
+            }
             if (!exports.hasRoom(clientId, Export.MEMORY_BYTES)) {
                 return CompletableFuture.failedFuture(services.createRefusal(
                         "this node already streams " + exports.getTotalAmount() / Export.MEMORY_BYTES + " exports, "
@@ -360,6 +364,11 @@ public final class QueryCoordinator {
                                         tile.evaluation().appliedIndex(),
                                         answer.read().version()))
                                 .toList()));
+    }
+
+    /** Any thread may call it. */
+    public int getFeatureVersion() {
+        return services.view().getFeatureVersion();
     }
 
     /** Checks the tags of {@code expressions} as a count does, and evaluates nothing. */

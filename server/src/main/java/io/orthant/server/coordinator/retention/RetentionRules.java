@@ -53,8 +53,28 @@ public final class RetentionRules {
                 .toList();
     }
 
+    /** Deleting an absent rule succeeds, so that it can be repeated. After a mistyped prefix, the rule would go on dropping tags. */
+    private void refuseMistypedDeletion(String prefix) {
+        if (view.getMetadata().containsKey(KEY_PREFIX + prefix)) {
+            return;
+        }
+        for (RetentionRule rule : listKnownRules()) {
+            if (removePunctuation(rule.prefix()).equalsIgnoreCase(removePunctuation(prefix))) {
+                throw new OrthantException(
+                        ErrorCode.INVALID_REQUEST,
+                        "no retention rule has the prefix " + TagNames.describe(prefix) + "; the rule of "
+                                + TagNames.describe(rule.prefix()) + " still applies");
+            }
+        }
+    }
+
+    private static String removePunctuation(String prefix) {
+        return prefix.replaceAll("[\\p{Punct}\\s]", "");
+    }
+
     private @Nullable String encodeRule(String prefix, @Nullable Long maxIdleSeconds) {
         if (maxIdleSeconds == null) {
+            refuseMistypedDeletion(prefix);
             return null;
         }
         if (!view.getMetadata().containsKey(KEY_PREFIX + prefix)

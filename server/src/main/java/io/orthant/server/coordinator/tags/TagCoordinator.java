@@ -13,6 +13,7 @@ import io.orthant.server.coordinator.read.context.ReadOptions;
 import io.orthant.server.coordinator.read.context.ReadScope;
 import io.orthant.server.coordinator.write.WriteCoordinator;
 import io.orthant.server.coordinator.write.protocol.WriteOptions;
+import io.orthant.server.placement.cluster.Release;
 import io.orthant.server.replica.range.LocalReplicas;
 import io.orthant.server.replica.tags.TagOperation;
 import io.orthant.server.runtime.Environment;
@@ -87,7 +88,9 @@ public final class TagCoordinator {
             boolean mustBeAbsent,
             ReadScope scope,
             WriteOptions options) {
-        TagTransaction transaction = createTransaction(TagOperation.Save.parse(tag, expression), options);
+        boolean hasOneFieldRanges = queries.getFeatureVersion() >= Release.SECOND_FEATURE_VERSION;
+        TagTransaction transaction =
+                createTransaction(TagOperation.Save.parse(tag, expression, hasOneFieldRanges), options);
         AtomicReference<CheckedJob.Answer> trial = new AtomicReference<>();
         // The trial runs under the locks, so no drop of a source can come between it and the staging.
         return transaction

@@ -8,6 +8,7 @@ import static io.orthant.server.http.parameter.Fields.PREFIX;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import io.netty.handler.codec.http.HttpVersion;
 import io.orthant.bitmap.IdInterval;
+import io.orthant.bitmap.expression.TagSet;
 import io.orthant.client.ErrorCode;
 import io.orthant.client.OrthantException;
 import io.orthant.client.api.ExportFormat;
@@ -287,7 +288,9 @@ public final class QueryEndpoints {
         if (selection.prefix() != null && selection.tags() != null) {
             throw Parameters.createError("give either \"prefix\" or \"tags\", not both");
         }
-        return queries.computeBreakdown(expansion.getExpression(), selection, expansion.options());
+        TagSet prefix = selection.prefix() == null ? TagSet.EMPTY : TagSet.ofPrefix(selection.prefix());
+        return LiteralNames.checkNames(queries, prefix, expansion.options(), "")
+                .thenCompose(_ -> queries.computeBreakdown(expansion.getExpression(), selection, expansion.options()));
     }
 
     private CompletableFuture<?> listTags(Parameters parameters, ReadOptions options) {

@@ -2,6 +2,7 @@ package io.orthant.server.http.endpoint;
 
 import static io.orthant.server.http.parameter.Fields.EXPRESSION;
 
+import io.orthant.bitmap.IdInterval;
 import io.orthant.bitmap.expression.ExpressionParser;
 import io.orthant.bitmap.expression.TagNames;
 import io.orthant.bitmap.ids.IdSet;
@@ -89,10 +90,11 @@ final class ReportQueries {
         Parameters parameters = request.getParameters();
         IdSet user = parameters.require(userIdField);
         String expression = parameters.find(EXPRESSION);
+        long position = user.toArray()[0];
         return runQuery(
                 request,
                 List.of(Objects.requireNonNullElse(expression, "ALL")),
-                QueryEndpoints.getReadOptions(request),
+                QueryEndpoints.getReadOptions(request).withInterval(new IdInterval(position, position)),
                 expansion -> reports.lookUpUser(
                         user,
                         parameters.getOrDefault(Fields.PREFIX, ""),

@@ -1,6 +1,10 @@
 package io.orthant.server.http.endpoint;
 
+import io.orthant.bitmap.IdInterval;
+import io.orthant.bitmap.expression.TagSet;
 import io.orthant.client.api.RetentionResponse;
+import io.orthant.server.coordinator.read.QueryCoordinator;
+import io.orthant.server.coordinator.read.context.ReadOptions;
 import io.orthant.server.coordinator.retention.RetentionRules;
 import io.orthant.server.http.exchange.Endpoint;
 import io.orthant.server.http.exchange.Endpoint.Execution;
@@ -14,7 +18,7 @@ import java.util.List;
 public final class RetentionEndpoints {
     private RetentionEndpoints() {}
 
-    public static List<Endpoint> listEndpoints(RetentionRules rules, ClusterAdmin admin) {
+    public static List<Endpoint> listEndpoints(RetentionRules rules, ClusterAdmin admin, QueryCoordinator queries) {
         return List.of(
                 Endpoint.ofApi(
                         "/admin/retention",
@@ -27,8 +31,17 @@ public final class RetentionEndpoints {
                 ClusterEndpoints.createFencedCommand(
                         admin,
                         "retention",
-                        (parameters, options) -> rules.setRule(
-                                parameters.require(Fields.PREFIX), parameters.find(Fields.MAX_IDLE_SECONDS), options),
+                        (parameters, options) -> {
+                            String prefix = parameters.require(Fields.PREFIX);
+                            Long maxIdleSeconds = parameters.find(Fields.MAX_IDLE_SECONDS);
+                            return LiteralNames.checkNames(
+                                            queries,
+                                            maxIdleSeconds == null ? TagSet.EMPTY : TagSet.ofPrefix(prefix),
+                                            new ReadOptions(
+                                                    IdInterval.ALL, false, QueryEndpoints.DEFAULT_TIMEOUT.toMillis()),
+                                            "; no rule was set")
+                                    .thenCompose(_ -> rules.setRule(prefix, maxIdleSeconds, options));
+                        },
                         Fields.PREFIX,
                         Fields.MAX_IDLE_SECONDS));
     }

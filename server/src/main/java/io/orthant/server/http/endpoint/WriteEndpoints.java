@@ -18,6 +18,9 @@ import io.orthant.client.api.UnsuppressResponse;
 import io.orthant.client.api.UpdateResponse;
 import io.orthant.client.api.UserMatches;
 import io.orthant.server.coordinator.definitions.DefinitionCoordinator;
+import io.orthant.server.coordinator.read.QueryCoordinator;
+import io.orthant.server.coordinator.read.context.ReadOptions;
+import io.orthant.server.coordinator.read.context.ReadScope;
 import io.orthant.server.coordinator.streams.StreamCoordinator;
 import io.orthant.server.coordinator.tags.TagCoordinator;
 import io.orthant.server.coordinator.write.WriteCoordinator;
@@ -60,6 +63,7 @@ public final class WriteEndpoints {
 
     private final WriteCoordinator writes;
     private final StreamCoordinator streams;
+    private final QueryCoordinator queries;
     private final TagCoordinator tagOperations;
     private final DefinitionCoordinator definitions;
     private final Importer importer;
@@ -71,11 +75,13 @@ public final class WriteEndpoints {
             ClusterView view,
             WriteCoordinator writes,
             StreamCoordinator streams,
+            QueryCoordinator queries,
             TagCoordinator tagOperations,
             DefinitionCoordinator definitions,
             Importer importer) {
         this.writes = writes;
         this.streams = streams;
+        this.queries = queries;
         this.tagOperations = tagOperations;
         this.definitions = definitions;
         this.importer = importer;
@@ -185,6 +191,7 @@ public final class WriteEndpoints {
 
     private CompletableFuture<?> applyUpdates(Request request) {
         Updates updates = request.getParameters().require(updatesField);
+        ImportTargets.refuseRelativeDate(updates.nameWithRelativeDate());
         UpdateBatch batch = getScope(request).restrictBatch(updates.batch());
         // Counted here, so that the event loop does not read the batch.
         long deletionCount = updates.deletedIdCount() > 0 ? batch.countPairs(Kind::deletesUsers) : 0;
@@ -247,7 +254,12 @@ public final class WriteEndpoints {
     private CompletableFuture<?> dropTags(Request request) {
         TagSet targets = getDropTargets(request.getParameters());
         getScope(request).checkTags(targets);
-        return tagOperations.dropTags(targets, getWriteOptions(request)).thenApply(DropResponse::ofCount);
+        WriteOptions options = getWriteOptions(request);
+        // The caller may write these tags, so it may learn whether they exist.
+        ReadOptions readOptions = QueryEndpoints.getReadOptions(request).withScope(ReadScope.UNLIMITED);
+        return LiteralNames.checkNames(queries, targets, readOptions, "; nothing was dropped")
+                .thenCompose(_ -> tagOperations.dropTags(targets, options))
+                .thenApply(DropResponse::ofCount);
     }
 
     private static TagSet getDropTargets(Parameters parameters) {
@@ -276,6 +288,7 @@ public final class WriteEndpoints {
     private CompletableFuture<?> saveTag(Request request) {
         String tag = request.getParameters().require(Fields.TAG);
         getScope(request).checkTag(tag);
+        ImportTargets.refuseRelativeDate(tag);
 
         boolean allowsUnknownTags = request.getParameters().getOrDefault(Fields.ALLOW_UNKNOWN_TAGS, false);
         WriteOptions requested = getWriteOptions(request);

@@ -110,9 +110,12 @@ public final class EndpointRouter {
         HttpRequest head = request.getHead();
         convertToOriginForm(head);
         clusterGuard.checkRequest(head);
-        // The decoder silently drops the parameters beyond maxParams. The length of the request line bounds their number.
-        QueryStringDecoder uri =
-                QueryStringDecoder.builder().maxParams(Integer.MAX_VALUE).semicolonIsNormalChar(true).build(head.uri());
+        // The decoder silently drops the parameters beyond maxParams. The length of the request line bounds their
+        // number.
+        QueryStringDecoder uri = QueryStringDecoder.builder()
+                .maxParams(Integer.MAX_VALUE)
+                .semicolonIsNormalChar(true)
+                .build(head.uri());
         Map<HttpMethod, Endpoint> endpoints = endpointsByPath.get(uri.rawPath());
         if (endpoints == null) {
             endpoints =

@@ -2,6 +2,7 @@ package io.orthant.server.http.parameter;
 
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
+import io.orthant.bitmap.expression.ExpressionExpander;
 import io.orthant.bitmap.expression.TagNames;
 import io.orthant.bitmap.ids.IdSet;
 import io.orthant.bitmap.ids.IdValues;
@@ -37,6 +38,7 @@ final class UpdatesReader {
     private long[] userIds = new long[16];
     private int pairCount;
     private int deletedIdCount;
+    private @Nullable String nameWithRelativeDate;
 
     private UpdatesReader(IdScheme scheme) {
         this(scheme, new UpdateBatch.Builder());
@@ -62,7 +64,7 @@ final class UpdatesReader {
     }
 
     Updates finishUpdates() {
-        return new Updates(batch.build(), pairCount, deletedIdCount);
+        return new Updates(batch.build(), pairCount, deletedIdCount, nameWithRelativeDate);
     }
 
     /** Checks the limit of pairs, and returns the batch to which the caller may append them. */
@@ -128,6 +130,10 @@ final class UpdatesReader {
         String name = kind.hasPrefix() ? requireField(prefix, "prefix") : requireField(tag, "tag");
         if (idCount < 0) {
             throw createMissingFieldError("user_ids");
+        }
+        String writtenName = tag == null ? name : tag;
+        if (ExpressionExpander.hasRelativeDate(writtenName)) {
+            nameWithRelativeDate = writtenName;
         }
         if (kind.hasPrefix()) {
             TagNames.checkAssignment(name, tag);

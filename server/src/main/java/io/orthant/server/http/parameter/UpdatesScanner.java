@@ -175,8 +175,9 @@ final class UpdatesScanner {
         return idCount;
     }
 
+    /** Excludes the brace of a relative date, which the general reader reports. */
     private static boolean isPlainCharacter(byte character) {
-        return character >= ' ' && character <= '~' && character != '"' && character != '\\';
+        return character >= ' ' && character <= '~' && character != '{' && character != '"' && character != '\\';
     }
 
     private boolean skipToken(byte[] token) {

@@ -1,5 +1,6 @@
 package io.orthant.server.ingest.format;
 
+import io.orthant.bitmap.expression.ExpressionExpander;
 import io.orthant.bitmap.expression.TagInterval;
 import io.orthant.bitmap.expression.TagNames;
 import io.orthant.bitmap.ids.UpdateBatch;
@@ -21,6 +22,7 @@ public final class ImportTargets {
         if (problem != null) {
             throw new OrthantException(ErrorCode.INVALID_REQUEST, problem);
         }
+        refuseRelativeDate(tag);
         if (replaces && (columns.rules().upserts() || columns.rules().incrementId() != null)) {
             problem = "mode=replace excludes upsert and increment_id";
         } else if (columns.namesTags()) {
@@ -44,6 +46,16 @@ public final class ImportTargets {
         throw new OrthantException(ErrorCode.INVALID_REQUEST, problem);
     }
 
+    /** Throws {@code invalid_request} if a name or prefix that a request writes has a relative date, which would stay literal. */
+    public static void refuseRelativeDate(@Nullable String name) {
+        if (name != null && ExpressionExpander.hasRelativeDate(name)) {
+            throw new OrthantException(
+                    ErrorCode.INVALID_REQUEST,
+                    "the name " + TagNames.describe(name) + " has a relative date, which only expressions expand;"
+                            + " write the date out, as in 2027-01-31. No tag was changed");
+        }
+    }
+
     /** Returns the tags that these normalized parameters select for a replace, or null if all are absent. Throws {@code invalid_request}. */
     public static @Nullable TagInterval findReplacedTags(
             @Nullable String prefix, @Nullable String fromTag, @Nullable String toTag) {
@@ -57,6 +69,7 @@ public final class ImportTargets {
                             ? "from_tag and to_tag need the parameter prefix"
                             : "prefix is empty, which would replace all tags");
         }
+        refuseRelativeDate(prefix);
         TagInterval tags = TagInterval.ofPrefix(prefix).findPart(fromTag, toTag);
         if (tags == null) {
             throw new OrthantException(

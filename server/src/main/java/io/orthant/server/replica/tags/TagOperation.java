@@ -19,19 +19,31 @@ public sealed interface TagOperation {
          */
         private static final String FORMAT_4_MARK = "\u0004";
 
+        /** Starts an expression whose tag ranges have one varying field. Release 0.4.0 cannot read it. */
+        private static final String ONE_FIELD_MARK = "\u0005";
+
         public static Save parse(String tag, String expression) {
+            return parse(tag, expression, true);
+        }
+
+        /** Without {@code hasOneFieldRanges}, tag ranges select as in release 0.4.0, whose replicas may have to apply the save. */
+        public static Save parse(String tag, String expression, boolean hasOneFieldRanges) {
             Expression parsed = ExpressionParser.parse(expression);
             boolean needsMark = !parsed.equals(ExpressionParser.parseFormat3(expression));
+            String mark = hasOneFieldRanges ? ONE_FIELD_MARK : FORMAT_4_MARK;
             return new Save(
                     tag,
-                    needsMark ? FORMAT_4_MARK + expression : expression,
+                    needsMark ? mark + expression : expression,
                     TagSet.of(parsed),
                     Plan.compile(parsed).readsKnownUsers());
         }
 
         public Expression parseExpression() {
+            if (expression.startsWith(ONE_FIELD_MARK)) {
+                return ExpressionParser.parse(expression.substring(ONE_FIELD_MARK.length()));
+            }
             return expression.startsWith(FORMAT_4_MARK)
-                    ? ExpressionParser.parse(expression.substring(FORMAT_4_MARK.length()))
+                    ? ExpressionParser.parseFormat4(expression.substring(FORMAT_4_MARK.length()))
                     : ExpressionParser.parseFormat3(expression);
         }
 

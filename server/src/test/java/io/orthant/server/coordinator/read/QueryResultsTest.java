@@ -17,6 +17,7 @@ import io.orthant.client.api.ExportFormat;
 import io.orthant.client.api.TagCount;
 import io.orthant.client.api.TagSelection;
 import io.orthant.client.api.TagsResponse;
+import io.orthant.client.api.UserResponse;
 import io.orthant.client.api.UsersResponse;
 import io.orthant.server.coordinator.read.context.ReadOptions;
 import io.orthant.server.coordinator.read.export.ExportPlan;
@@ -25,6 +26,7 @@ import io.orthant.server.coordinator.read.fanout.FanOut;
 import io.orthant.server.coordinator.read.protocol.Message;
 import io.orthant.server.coordinator.read.protocol.Request;
 import io.orthant.server.coordinator.read.protocol.Response;
+import io.orthant.server.coordinator.read.report.Reports;
 import io.orthant.server.coordinator.write.protocol.WriteOptions;
 import io.orthant.server.simulated.*;
 import java.io.IOException;
@@ -523,12 +525,46 @@ class QueryResultsTest {
                         .awaitResult(queries.planExport(window, EVERYWHERE))
                         .missingDays())
                 .isEqualTo(expected);
-        assertThat(simulation.awaitResult(queries.count(
-                        "ANY(d:2027-02-27 TO d:2027-02-27, d:2000-01-01 TO d:2027-03-31, d:2027-02-01 TO d:2027-02-31)",
-                        EVERYWHERE)))
-                .as("a complete range, one with an open end, and one that ends at no date")
+        assertThat(simulation.awaitResult(
+                        queries.count("ANY(d:2027-02-27 TO d:2027-02-27, d:2000-01-01 TO d:2027-03-31)", EVERYWHERE)))
+                .as("a complete range, and one with an open end")
                 .isEqualTo(new CountResponse(2, null, null));
+        assertThat(simulation.awaitResult(queries.count("ANY(d:2027-02-27 TO d:2027-02-31)", EVERYWHERE)))
+                .isEqualTo(new CountResponse(1, null, null, List.of("d:2027-02-28"), null));
+        assertThat(simulation.awaitResult(queries.count("ANY(d:2027-03-01T00:00 TO d:2027-03-02T23:59)", EVERYWHERE)))
+                .isEqualTo(new CountResponse(1, null, null, List.of("d:2027-03-02"), null));
         cluster.awaitError(queries.count("x OR " + window, EVERYWHERE), ErrorCode.UNKNOWN_TAG);
+    }
+
+    @Test
+    void lookupListsOnlyTheDaysThatEveryRangeLacks() {
+        addUsers("d:2027-01-01", 1);
+        addUsers("d:2027-01-02", 3 * RANGE_SIZE);
+        Reports reports = new Reports(queries, cluster.nodes.getLast().view());
+
+        UserResponse user = simulation.awaitResult(reports.lookUpUser(
+                IdSet.of(1), "", "ANY(d:2027-01-01 TO d:2027-01-03) AND d:2027-01-01 < 1e70", EVERYWHERE));
+
+        assertThat(user.matches()).isTrue();
+        assertThat(user.missingDays()).containsExactly("d:2027-01-03");
+    }
+
+    @Test
+    void queryDuringAnUpgradeSendsOnlyWhatRelease040CanCheck() {
+        addUsers("v.f1.2026-12-31T10", 1);
+        String hours = "ANY(v.f1.2026-12-30T00 TO v.f1.2026-12-31T23)";
+        String newYear = "ANY(v.f1.2026-12-31 TO v.f1.2027-01-01)";
+
+        cluster.maxFeatureVersion = 1;
+        assertThat(simulation.awaitResult(queries.count(hours, EVERYWHERE)))
+                .isEqualTo(new CountResponse(1, null, null));
+        cluster.awaitError(queries.count(newYear, EVERYWHERE), ErrorCode.INVALID_EXPRESSION);
+
+        cluster.maxFeatureVersion = 2;
+        assertThat(simulation.awaitResult(queries.count(hours, EVERYWHERE)))
+                .isEqualTo(new CountResponse(1, null, null, List.of("v.f1.2026-12-30"), null));
+        assertThat(simulation.awaitResult(queries.count(newYear, EVERYWHERE)))
+                .isEqualTo(new CountResponse(1, null, null, List.of("v.f1.2027-01-01"), null));
     }
 
     private void addUsers(String tag, long... userIds) {

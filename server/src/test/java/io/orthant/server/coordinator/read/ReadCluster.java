@@ -20,6 +20,7 @@ import io.orthant.server.coordinator.write.protocol.WriteMessages;
 import io.orthant.server.coordinator.write.protocol.WriteOptions;
 import io.orthant.server.placement.Placement;
 import io.orthant.server.placement.cluster.ClusterAdmin;
+import io.orthant.server.placement.cluster.ClusterView;
 import io.orthant.server.placement.cluster.PlacementMessages;
 import io.orthant.server.placement.cluster.PlacementOptions;
 import io.orthant.server.placement.cluster.RangeInfo;
@@ -35,6 +36,7 @@ import java.io.ByteArrayOutputStream;
 import java.io.DataInputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.lang.reflect.Proxy;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
@@ -64,7 +66,8 @@ final class ReadCluster {
             WriteCoordinator writes,
             QueryCoordinator queries,
             TagCoordinator tags,
-            LocalReplicas replicas) {
+            LocalReplicas replicas,
+            ClusterView view) {
         String getNodeId() {
             return machine.getNodeId();
         }
@@ -78,6 +81,9 @@ final class ReadCluster {
     private final int zoneCount;
     private final long heapBytes;
     private final UnaryOperator<Environment> environmentDecorator;
+
+    /** Makes the reads behave as during an upgrade. */
+    int maxFeatureVersion = Integer.MAX_VALUE;
 
     ReadCluster(long seed, int nodeCount, FanOut fanOut) {
         this(seed, nodeCount, fanOut, false, 0);
@@ -250,8 +256,8 @@ final class ReadCluster {
         FailureDetector detector = new FailureDetector(environment, transport);
         detector.start();
         WriteCoordinator writes = new WriteCoordinator(environment, transport, detector, replicas, placement.getView());
-        QueryCoordinator queries =
-                new QueryCoordinator(environment, transport, detector, replicas, placement.getView(), fanOut);
+        QueryCoordinator queries = new QueryCoordinator(
+                environment, transport, detector, replicas, limitFeatureVersion(placement.getView()), fanOut);
         TagCoordinator tags = new TagCoordinator(environment, replicas, queries, writes);
         environment.loop().execute(() -> {
             placement.start();
@@ -260,6 +266,16 @@ final class ReadCluster {
             queries.start();
             tags.start();
         });
-        return new TestNode(machine, process, placement.getAdmin(), writes, queries, tags, replicas);
+        return new TestNode(
+                machine, process, placement.getAdmin(), writes, queries, tags, replicas, placement.getView());
+    }
+
+    private ClusterView limitFeatureVersion(ClusterView view) {
+        return (ClusterView) Proxy.newProxyInstance(
+                ClusterView.class.getClassLoader(),
+                new Class<?>[] {ClusterView.class},
+                (_, method, arguments) -> method.getName().equals("getFeatureVersion")
+                        ? Math.min(maxFeatureVersion, view.getFeatureVersion())
+                        : method.invoke(view, arguments));
     }
 }

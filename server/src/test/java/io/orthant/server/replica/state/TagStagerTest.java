@@ -63,6 +63,23 @@ class TagStagerTest {
     }
 
     @Test
+    void saveBeforeTheSecondFeatureVersionSelectsAsRelease040() {
+        stager.applyUpdates(new UpdateBatch.Builder()
+                .append(UpdateBatch.Kind.ADD, "b:2027-01-05:store7", IdSet.of(1))
+                .append(UpdateBatch.Kind.ADD, "b:2027-01-05:store12", IdSet.of(2, 3))
+                .build());
+        String window = "ANY(b:2027-01-01:store12 TO b:2027-01-31:store12)";
+        TagOperation.Save old = TagOperation.Save.parse("old", window, false);
+
+        applyOperation(1, old);
+        applyOperation(2, TagOperation.Save.parse("new", window));
+
+        assertThat(old.expression()).isEqualTo("\u0004" + window);
+        assertThat(store.countPairs(TagSet.ofName("old"))).isEqualTo(3);
+        assertThat(store.countPairs(TagSet.ofName("new"))).isEqualTo(2);
+    }
+
+    @Test
     void saveMakesNoCompactionDue() {
         applyOperation(1, SAVE);
         assertThat(store.getVersion().hasTag("saved")).isTrue();

@@ -5,6 +5,7 @@ import io.orthant.bitmap.evaluation.Plan;
 import io.orthant.bitmap.expression.Expression;
 import io.orthant.bitmap.expression.ExpressionExpander;
 import io.orthant.bitmap.expression.ExpressionParser;
+import io.orthant.bitmap.expression.Format4Ranges;
 import io.orthant.bitmap.expression.TagNames;
 import io.orthant.client.ErrorCode;
 import io.orthant.client.OrthantException;
@@ -17,6 +18,7 @@ import io.orthant.server.coordinator.read.protocol.JobResult;
 import io.orthant.server.coordinator.read.protocol.Operand;
 import io.orthant.server.coordinator.read.quorum.Query;
 import io.orthant.server.coordinator.read.service.NearMatches;
+import io.orthant.server.placement.cluster.Release;
 import io.orthant.server.placement.cluster.Route;
 import java.util.BitSet;
 import java.util.List;
@@ -142,8 +144,35 @@ public record CheckedJob(Job job, List<Operand> operands, CheckedDays days, Cost
 
     /** Runs the job over the request's interval. If it succeeds, the caller must release the pin. */
     public CompletableFuture<Answer> run(ReadContext context, Query.Mode mode, boolean isPinned) {
-        return runAttempt(
-                new ConsistentRead(context, job, context.options().interval(), mode, isPinned), ReadVersion.INITIAL, 1);
+        CheckedJob sent = this;
+        if (context.services().view().getFeatureVersion() < Release.SECOND_FEATURE_VERSION && !operands.isEmpty()) {
+            OrthantException error = findUpgradeError(operands, context);
+            if (error != null) {
+                return CompletableFuture.failedFuture(error);
+            }
+            CheckedDays sentDays = CheckedDays.ofFormat4(operands);
+            sent = new CheckedJob(
+                    new Job(job.computation(), operands.size() + sentDays.dayCount()), operands, sentDays, costClass);
+        }
+        return sent.runAttempt(
+                new ConsistentRead(context, sent.job, context.options().interval(), mode, isPinned),
+                ReadVersion.INITIAL,
+                1);
+    }
+
+    /** A node of release 0.4.0 stops at an expression that it cannot parse, so such a tag range must wait for the upgrade's end. */
+    public static @Nullable OrthantException findUpgradeError(List<Operand> operands, ReadContext context) {
+        if (context.services().view().getFeatureVersion() >= Release.SECOND_FEATURE_VERSION) {
+            return null;
+        }
+        for (Operand operand : operands) {
+            if (operand.term() instanceof Expression.TagRange range && Format4Ranges.isRefused(range)) {
+                return new OrthantException(
+                        ErrorCode.INVALID_EXPRESSION,
+                        "the tag range " + operand.describe() + " needs every node to run release 0.5.0 or later");
+            }
+        }
+        return null;
     }
 
     /**
@@ -151,6 +180,10 @@ public record CheckedJob(Job job, List<Operand> operands, CheckedDays days, Cost
      * and otherwise returns a context in which the job waits for no range that was.
      */
     public static CompletableFuture<ReadContext> probeRanges(List<Operand> operands, ReadContext context) {
+        OrthantException error = findUpgradeError(operands, context);
+        if (error != null) {
+            return CompletableFuture.failedFuture(error);
+        }
         IdInterval interval = context.options().interval();
         boolean mayCheckOtherRanges = !operands.isEmpty() && !interval.equals(IdInterval.ALL);
         CompletableFuture<JobResult> inside = mayCheckOtherRanges

@@ -2,6 +2,7 @@ package io.orthant.server.coordinator.read.report;
 
 import static java.util.stream.Collectors.joining;
 
+import io.orthant.bitmap.Decimals;
 import io.orthant.bitmap.expression.Expression;
 import io.orthant.bitmap.expression.TagNames;
 import io.orthant.server.coordinator.read.protocol.Operand;
@@ -26,7 +27,7 @@ final class Leaves {
             case Expression.Comparison(var quantity, var operator, var constant) -> {
                 String terms = quantity.terms().stream().map(Leaves::formatTerm).collect(joining(", "));
                 yield Stream.of((quantity.isSum() ? "SUM(" + terms + ")" : terms) + " " + operator.getSymbol() + " "
-                        + constant.toPlainString());
+                        + formatConstant(constant));
             }
             case Expression.Sample(int fromBucket, int toBucket, String salt) ->
                 Stream.of("SAMPLE(" + formatPercent(fromBucket) + ", " + formatPercent(toBucket) + ", "
@@ -37,6 +38,12 @@ final class Leaves {
 
     private static String formatTerm(Expression.TagTerm term) {
         return new Operand(term).toArgument();
+    }
+
+    /** An expression takes a limited number of digits, and no plus sign in an exponent. */
+    private static String formatConstant(BigDecimal constant) {
+        String plain = constant.toPlainString();
+        return Decimals.isNumber(plain) ? plain : constant.toString().replace("+", "");
     }
 
     private static String formatPercent(int bucket) {

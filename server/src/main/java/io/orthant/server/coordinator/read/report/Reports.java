@@ -52,6 +52,9 @@ public final class Reports {
     /** The entry node holds the values of all ranges: 32 MiB. */
     private static final int MAX_TOTAL_VALUE_COUNT = 1 << 22;
 
+    /** A lookup needs only its user's range, so it waits no longer than this for the others. */
+    private static final long DAY_CHECK_TIMEOUT_MILLIS = 500;
+
     private final QueryCoordinator queries;
     private final ClusterView view;
 
@@ -151,7 +154,23 @@ public final class Reports {
         long position = user.toArray()[0];
         ReadOptions userOptions = options.withInterval(new IdInterval(position, position));
         return runJob(new Computation.ReadUser(user.toBytes(), prefix, expressions), CostClass.BULK, userOptions)
+                .thenCompose(answer -> verifyMissingDays(answer, expressions, options))
                 .thenApply(answer -> createUser(answer, expressions, options.scope()));
+    }
+
+    /** A day that the user's range lacks may be in another range. If one is unavailable, no day is known to be missing. */
+    private CompletableFuture<CheckedJob.Answer> verifyMissingDays(
+            CheckedJob.Answer answer, List<String> expressions, ReadOptions options) {
+        if (answer.missingDays().isEmpty()) {
+            return CompletableFuture.completedFuture(answer);
+        }
+        ReadOptions checkOptions =
+                new ReadOptions(IdInterval.ALL, true, DAY_CHECK_TIMEOUT_MILLIS).withClientId(options.clientId());
+        return queries.checkTags(expressions, checkOptions)
+                .thenApply(CheckedJob.Answer::missingDays)
+                .exceptionally(_ -> List.of())
+                .thenApply(days ->
+                        new CheckedJob.Answer(answer.read(), answer.unverifiedTags(), answer.unknownTags(), days));
     }
 
     /**

@@ -178,6 +178,6 @@ final class CompiledJob {
         }
         hasUnresolvedNames = true;
         return new Terms(
-                operands, keys, job.operandCount() > operands.size() ? CheckedDays.of(operands) : CheckedDays.NONE);
+                operands, keys, CheckedDays.ofCount(operands, Math.max(0, job.operandCount() - operands.size())));
     }
 }

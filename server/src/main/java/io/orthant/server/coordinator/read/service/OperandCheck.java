@@ -93,7 +93,12 @@ final class OperandCheck {
 
     private static boolean hasDay(RangeVersion version, DateRange range, int dayIndex) {
         String tag = range.getDayTag(dayIndex);
-        return version.hasTag(tag) || (range.suffix().isEmpty() && version.hasTagWithPrefix(tag));
+        if (version.hasTag(tag)) {
+            return true;
+        }
+        return (range.hasTime() || range.suffix().isEmpty())
+                && version.streamTags(range.getDayPrefix(dayIndex), null)
+                        .anyMatch(key -> key.toString().endsWith(range.suffix()));
     }
 
     /** Returns the words of the set of missing operands, which the steps then update. Follows the last {@link #addJob}. */
