@@ -42,3 +42,23 @@ update under an indexed prefix, and before it discards an index. A queue across 
 | After | 2.1, 1.7, 2.7 | 2.0, 2.1, 2.0 | 1.7, 1.6, 1.7 | 1.8, 1.8, 1.7 |
 
 One earlier run of the new code took 3.2 adds for two tags; six others took 1.7 to 2.7.
+
+## The index becomes optional
+
+The index was mandatory, and had no limit but 128 per range. It [ended nodes](bugs/assign-exhausts-memory.md), and a cycle over 130 prefixes rebuilt one for each update. Now an assignment takes one of three ways, which give the same tags:
+
+| Way | When | Cost |
+|---|---|---|
+| Complete index | The searches of the prefix have cost as much as building it, and all indexes of the node fit a quarter of the budget | As before |
+| Partial index, of the users of the batch's next assignments | At least 4 assignments, and 8 tags or an evicted one | One pass over the tags per batch; 16 MiB per running batch |
+| Search | Otherwise | One probe or intersection per tag |
+
+The cost of searches is counted in bytes of index that take as long to build, so no estimate of the index is needed: a build stops at the credit, and the next attempt needs four times as much.
+Nothing is evicted to make room, except an index that was idle for a minute, so a cycle over too many prefixes has no misses that rebuild.
+
+| Rejected | Why |
+|---|---|
+| Only searches and the complete index | Without memory for the index, 10,000 single assignments under 30,000 tags are 300 million probes, or as many reads of evicted tags |
+| Defer the assignments of a prefix, and subtract them in one pass | Any other update of those users under the prefix ends the deferral, so interleaved adds bring the same cost back. A partial index needs no order |
+| An unconditional removal for each tag | 16 bytes of heap per evicted tag and user, and every tag would be dirty |
+| A hard limit at each allocation of an index | Queued assignments would lose their index halfway. The limit is checked after each chunk and tile instead |

@@ -61,8 +61,8 @@ public record TagSet(List<String> names, List<String> prefixes, List<TagInterval
     }
 
     public boolean overlaps(TagSet other) {
-        return names.stream().anyMatch(other::contains)
-                || other.names.stream().anyMatch(this::contains)
+        return hasNameIn(other)
+                || other.hasNameIn(this)
                 || streamSpans().anyMatch(span -> other.streamSpans().anyMatch(span::overlaps));
     }
 
@@ -90,6 +90,18 @@ public record TagSet(List<String> names, List<String> prefixes, List<TagInterval
         return Stream.concat(
                 Stream.concat(names.stream(), prefixes.stream()),
                 intervals.stream().flatMap(interval -> Stream.of(interval.fromName(), interval.toName())));
+    }
+
+    /** Each assignment compares its prefix with the many names of an open replace, so a prefix takes a binary search. */
+    private boolean hasNameIn(TagSet other) {
+        if (!other.names.isEmpty() || !other.intervals.isEmpty()) {
+            return names.stream().anyMatch(other::contains);
+        }
+        return other.prefixes.stream().anyMatch(prefix -> {
+            int position = Collections.binarySearch(names, prefix);
+            return position >= 0
+                    || (~position < names.size() && names.get(~position).startsWith(prefix));
+        });
     }
 
     /** Returns the prefixes and the intervals. */

@@ -3,6 +3,7 @@ package io.orthant.bitmap.memory;
 import io.orthant.bitmap.kernel.Memory;
 import io.orthant.bitmap.names.TagDictionary;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongConsumer;
 
 /**
@@ -16,6 +17,10 @@ public final class NativeHeap implements AutoCloseable {
     /** The tags that running queries have loaded may exceed even a small budget by this much. */
     private static final long MIN_EXCESS_BYTES = 128 << 20;
 
+    /** Caches that eviction cannot free may take this fraction of the budget. */
+    private static final int CACHE_DIVISOR = 4;
+
+    private final AtomicLong cacheBytes = new AtomicLong();
     private final BlockAllocator allocator = new BlockAllocator();
     private final TagDictionary tagDictionary = new TagDictionary();
     private volatile long budgetBytes;
@@ -160,6 +165,16 @@ public final class NativeHeap implements AutoCloseable {
     /** Returns the part of the reserved bytes that {@link #refillSpareRegions} keeps ready. */
     public synchronized long getSpareBytes() {
         return allocator.getSpareBytes();
+    }
+
+    /** Records that blocks of {@code byteCount}, which is negative for their release, belong to a cache. */
+    public void addCacheBytes(long byteCount) {
+        cacheBytes.addAndGet(byteCount);
+    }
+
+    /** Returns by how much the caches may grow, which is negative if they must shrink. */
+    public long getFreeCacheBytes() {
+        return budgetBytes / CACHE_DIVISOR - cacheBytes.get();
     }
 
     public long getBudgetBytes() {

@@ -10,6 +10,8 @@ import java.util.concurrent.atomic.AtomicInteger;
 /**
  * IDs in arrival order, with a hash table of their indexes. Forks share both: each ignores the indexes beyond its own count,
  * and the first to append continues in place. So a reader that holds a version never causes a copy.
+ *
+ * <p>An ID that is appended again takes over the slot of its previous index, unless a fork may need that. So its probe stays short.
  */
 final class AppendedIds {
     private static final int MIN_SLOT_COUNT = 64;
@@ -22,6 +24,9 @@ final class AppendedIds {
     /** The count of the fork that may append to the shared memory. */
     private AtomicInteger sharedCount;
 
+    /** The count at the last fork. No other instance that shares the slots has an index from this one on. */
+    private volatile int forkedCount;
+
     AppendedIds(NativeHeap heap) {
         column = new IdColumn(heap);
         slots = new NativeBuffer(heap);
@@ -32,6 +37,8 @@ final class AppendedIds {
         column = new IdColumn(original.column);
         slots = original.slots.fork();
         sharedCount = original.sharedCount;
+        forkedCount = original.getCount();
+        original.forkedCount = original.getCount();
     }
 
     /** The finalizer of SplitMix64: each bit of the result depends on all bits of {@code id}. */
@@ -108,15 +115,23 @@ final class AppendedIds {
         if (isFull) {
             slots.reallocate(0, Math.max(MIN_SLOT_COUNT * Integer.BYTES, 2 * Long.highestOneBit(minBytes)));
             Native.fill(slots.getAddress(), slots.getCapacity(), 0);
+            forkedCount = 0;
         }
         for (int index = isFull ? 0 : fromIndex; index < getCount(); index++) {
             long hash = hashId(column.getId(index));
             long slot = hash;
-            while (Memory.getInt(locateSlot(slot)) != 0) {
+            while (Memory.getInt(locateSlot(slot)) != 0 && !isSuperseded(readIndex(slot, hash), index)) {
                 slot++;
             }
             Native.putInt(locateSlot(slot), toFingerprint(hash) | (index + 1));
         }
+    }
+
+    /** Returns whether nothing needs {@code oldIndex}, which may be -1, once {@code index} is inserted. */
+    private boolean isSuperseded(int oldIndex, int index) {
+        return oldIndex >= 0
+                && oldIndex >= forkedCount
+                && column.hasId(oldIndex, column.getId(index), column.readText(index));
     }
 
     /** Returns the index in a slot if this fork has it and its ID may have {@code hash}, and otherwise -1. */

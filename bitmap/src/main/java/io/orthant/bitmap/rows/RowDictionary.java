@@ -214,6 +214,16 @@ public final class RowDictionary {
         hasDeletedUsers = true;
     }
 
+    /** Returns whether a user was deleted, or {@link #markUnusedRows} was called, since the last renumbering. */
+    public boolean hasUnusedRows() {
+        return hasDeletedUsers;
+    }
+
+    /** Returns whether {@code row}, which must be assigned, is neither retired nor outside the interval. */
+    public boolean isVisible(int row) {
+        return !retiredRows.containsRow(row) && (!hasRowsOutsideInterval || interval.contains(getId(row)));
+    }
+
     /** Returns whether the other half of a split still takes rows. */
     public boolean hasRowsOutsideInterval() {
         return hasRowsOutsideInterval;

@@ -10,7 +10,9 @@ import io.orthant.bitmap.ids.UpdateBatch.Kind;
 import io.orthant.bitmap.names.TagDictionary;
 import io.orthant.bitmap.rows.BatchMapper;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,6 +43,12 @@ final class ApplyRun implements AutoCloseable {
     /** Bounds the heap of the buffer, since a few bytes can assign millions of users. */
     private static final int MAX_PENDING_EDIT_COUNT = 1 << 18;
 
+    /** The assignments of a run may remove this many pairs beyond one per user. Further tags are saved whole instead of edit by edit. */
+    private static final int MAX_RECORDED_REMOVAL_COUNT = 1 << 19;
+
+    /** The {@linkplain RowSearch#getCost cost} of applying the buffer early for a search. */
+    private static final int SEARCH_COST = 2048;
+
     /** Fewer edits rarely share a tag, and apply in log order. */
     private static final int MIN_SORTED_EDIT_COUNT = 256;
 
@@ -63,13 +71,26 @@ final class ApplyRun implements AutoCloseable {
     private int[] chunkRows = new int[16];
 
     private long changedUserCount;
+
+    /** The number of the current update in its batch. */
+    private int updateNumber;
+
+    /** Null until an assignment of the current batch finds no index. */
+    private @Nullable AssignIndexer indexer;
+
+    /** The implied removals of the applied buffers, minus one for each assigned user. */
+    private long excessRemovalCount;
+
+    /** The tags whose removals are recorded as one replacement. Null until there are too many. */
+    private @Nullable BitSet replacedIds;
+
     private volatile @Nullable UnreadableTagException taskFailure;
 
     ApplyRun(RangeContent content) {
         this.content = content;
         pin = content.names.pinIds();
         newUsers = new NewUsers(content);
-        assignments = new AssignQueue(content.assignIndexes);
+        assignments = new AssignQueue(content.assignIndexes, this::provideBuffer);
     }
 
     /** Returns about the heap that the buffered edits will take once they are applied. */
@@ -82,7 +103,17 @@ final class ApplyRun implements AutoCloseable {
      * or unsuppressed.
      */
     long appendBatch(UpdateBatch batch, List<TagSet> stagedTargets) {
+        try {
+            return appendUpdates(batch, stagedTargets);
+        } finally {
+            indexer = null;
+            content.assignIndexes.discardPartial(Integer.MAX_VALUE);
+        }
+    }
+
+    private long appendUpdates(UpdateBatch batch, List<TagSet> stagedTargets) {
         changedUserCount = 0;
+        updateNumber = 0;
         content.assignIndexes.discardUnused(content.clockSeconds, content.heap.hasRoom());
         edits.reserveEdits((int) Math.min(batch.getPairCount(), MAX_STREAMED_PAIR_COUNT));
         BatchMapper mapper = content.dictionary.openMapper(new SuppressionList(content));
@@ -99,7 +130,7 @@ final class ApplyRun implements AutoCloseable {
                 lengths[count] = ahead.getTagLength();
             }
             pin.findIds(batch.getBytes(), offsets, lengths, count, tagIds);
-            for (int index = 0; index < count && update.next(); index++) {
+            for (int index = 0; index < count && update.next(); index++, updateNumber++) {
                 if (lengths[index] == 0) {
                     applyToUsers(update.getKind(), mapper.mapUpdate(update));
                 } else {
@@ -107,7 +138,7 @@ final class ApplyRun implements AutoCloseable {
                 }
             }
         }
-        assignments.flushTo(edits);
+        assignments.flushAssignments();
         mapper.finishBatch();
         return changedUserCount;
     }
@@ -121,6 +152,7 @@ final class ApplyRun implements AutoCloseable {
         PendingEdits taken = edits;
         edits = new PendingEdits();
         searchedEditCount = 0;
+        excessRemovalCount += taken.getImpliedRemovalCount();
         int taskCount = Math.clamp(taken.getWeight() / MIN_TASK_WEIGHT, 1, maxTaskCount);
         if (taskCount > 1 || taken.getCount() >= MIN_SORTED_EDIT_COUNT) {
             taken.sortByTag();
@@ -132,7 +164,7 @@ final class ApplyRun implements AutoCloseable {
         for (int start = 0; start < taken.getCount(); ) {
             int fromIndex = start;
             int toIndex = taken.findPageStart(start + Math.ceilDiv(taken.getCount() - start, taskCount - tasks.size()));
-            PageWriter writer = new PageWriter(content);
+            PageWriter writer = new PageWriter(content, replacedIds != null);
             taskWriters.add(writer);
             tasks.add(() -> {
                 try {
@@ -149,8 +181,16 @@ final class ApplyRun implements AutoCloseable {
     /** Applies what is still buffered, and records the edits of all tasks. */
     void finishEdits() {
         createEditTasks(1).forEach(Runnable::run);
-        taskWriters.forEach(content::appendEdits);
+        for (PageWriter writer : taskWriters) {
+            if (replacedIds != null) {
+                writer.summarizeRemovals(replacedIds);
+            }
+            content.appendEdits(writer);
+        }
         taskWriters.clear();
+        if (replacedIds == null && excessRemovalCount > MAX_RECORDED_REMOVAL_COUNT) {
+            replacedIds = new BitSet();
+        }
         UnreadableTagException failure = taskFailure;
         if (failure != null) {
             throw failure;
@@ -166,9 +206,9 @@ final class ApplyRun implements AutoCloseable {
     private void appendUpdate(
             UpdateBatch batch, UpdateBatch.Cursor update, int foundId, BatchMapper mapper, List<TagSet> stagedTargets) {
         Kind kind = update.getKind();
-        if (kind.hasPrefix() && content.assignIndexes.hasExcess()) {
-            assignments.flushTo(edits);
-            content.assignIndexes.discardExcess();
+        if (content.assignIndexes.hasExcess(content.heap)) {
+            assignments.flushAssignments();
+            content.assignIndexes.discardExcess(content.heap);
         }
         int tagId = kind == Kind.UNASSIGN ? NO_TAG : foundId;
         if (tagId == NO_TAG && kind != Kind.UNASSIGN) {
@@ -176,10 +216,10 @@ final class ApplyRun implements AutoCloseable {
                     ? pin.findId(batch.getBytes(), update.getTagOffset(), update.getTagLength())
                     : pin.provideId(batch.getBytes(), update.getTagOffset(), update.getTagLength());
         }
-        setTarget(live, tagId, batch.getBytes(), update.getTagOffset(), update, 0);
-        setStagedTarget(update, stagedTargets);
-        if (!kind.hasPrefix() && !(live.coveringIndexes.isEmpty() && copy.coveringIndexes.isEmpty())) {
-            assignments.flushTo(edits);
+        setTarget(live, tagId, batch.getBytes(), update.getTagOffset(), batch, update, 0);
+        setStagedTarget(batch, update, stagedTargets);
+        if (live.bypassesQueue() || copy.bypassesQueue()) {
+            assignments.flushAssignments();
         }
         if (isMerged(batch, update)) {
             IdSet rows = mapper.mapUpdate(update);
@@ -196,19 +236,42 @@ final class ApplyRun implements AutoCloseable {
                 chunkRows = new int[Math.max(chunk.getCardinality(), 2 * chunkRows.length)];
             }
             mapper.mapChunk(update, chunk, chunkRows);
+            excessRemovalCount -= kind.hasPrefix() ? chunk.getCardinality() : 0;
             appendRows(live, update, chunk.getCardinality(), rank);
             if (!stagedTargets.isEmpty()) {
                 appendRows(copy, update, chunk.getCardinality(), rank);
             }
-            if (edits.getCount() >= MAX_PENDING_EDIT_COUNT) {
-                finishEdits();
-            }
+            provideBuffer();
+            limitIndexes();
         }
         if (rank == 0) {
             appendStamp(live, kind);
             appendStamp(copy, kind);
         }
+        if (kind.hasPrefix()) {
+            removeFromOtherTags(live);
+            removeFromOtherTags(copy);
+        }
     }
+
+    /** Returns the buffer, after applying it if it is full. */
+    private PendingEdits provideBuffer() {
+        if (edits.getCount() >= MAX_PENDING_EDIT_COUNT) {
+            finishEdits();
+        }
+        return edits;
+    }
+
+    /** Discards the indexes that have outgrown their memory, except those from which the current update reads. */
+    private void limitIndexes() {
+        if (content.assignIndexes.hasExcess(content.heap)) {
+            assignments.flushAssignments();
+            content.assignIndexes.discardExcess(content.heap, live.clearedIndex, copy.clearedIndex);
+        }
+    }
+
+    /** The rows of an assignment whose prefix has no index. */
+    private record UnindexedAssignment(TagKey prefix, LongStream.Builder rows) {}
 
     /** What the current update changes among the live tags or among the staged copies. */
     private static final class Target {
@@ -222,6 +285,15 @@ final class ApplyRun implements AutoCloseable {
         @Nullable
         AssignIndex clearedIndex;
 
+        /** Replaces {@link #clearedIndex} if the prefix has none. */
+        @Nullable
+        UnindexedAssignment unindexed;
+
+        /** Returns whether the update must follow the queued assignments, since it reads or edits their tags. */
+        boolean bypassesQueue() {
+            return clearedIndex == null && (unindexed != null || !coveringIndexes.isEmpty());
+        }
+
         void setTagWithoutIndexes(int newId) {
             tagId = newId;
             if (clearedIndex != null || !coveringIndexes.isEmpty()) {
@@ -233,18 +305,28 @@ final class ApplyRun implements AutoCloseable {
 
     /** The name starts at {@code offset}, and has {@code extraLength} bytes more than in {@code update}. */
     private void setTarget(
-            Target target, int tagId, byte[] bytes, int offset, UpdateBatch.Cursor update, int extraLength) {
+            Target target,
+            int tagId,
+            byte[] bytes,
+            int offset,
+            UpdateBatch batch,
+            UpdateBatch.Cursor update,
+            int extraLength) {
         AssignIndexes indexes = content.assignIndexes;
         target.setTagWithoutIndexes(tagId);
         if (update.getKind().hasPrefix()) {
-            target.clearedIndex = provideIndex(bytes, offset, update.getPrefixLength() + extraLength);
+            int length = update.getPrefixLength() + extraLength;
+            target.clearedIndex = indexes.findIndex(bytes, offset, length, content.clockSeconds);
+            if (target.clearedIndex == null || target.clearedIndex.lastUpdateNumber < updateNumber) {
+                provideIndex(target, TagKey.of(bytes, offset, length), batch, update);
+            }
         }
         if (!indexes.isEmpty()) {
             target.coveringIndexes = indexes.listCovering(bytes, offset, update.getTagLength() + extraLength);
         }
     }
 
-    private void setStagedTarget(UpdateBatch.Cursor update, List<TagSet> stagedTargets) {
+    private void setStagedTarget(UpdateBatch batch, UpdateBatch.Cursor update, List<TagSet> stagedTargets) {
         copy.setTagWithoutIndexes(NO_TAG);
         if (stagedTargets.isEmpty()) {
             return;
@@ -256,17 +338,69 @@ final class ApplyRun implements AutoCloseable {
                 && stagedTargets.stream().anyMatch(TagSet.ofPrefix(update.getPrefix())::overlaps);
         if (isStaged || clearsCopies) {
             byte[] name = TagKey.of(tag).toStagedKey().getName();
-            setTarget(copy, isStaged ? pin.provideId(name) : NO_TAG, name, 0, update, 1);
+            setTarget(copy, isStaged ? pin.provideId(name) : NO_TAG, name, 0, batch, update, 1);
         }
     }
 
-    private AssignIndex provideIndex(byte[] bytes, int offset, int length) {
-        AssignIndex index = content.assignIndexes.findIndex(bytes, offset, length, content.clockSeconds);
-        if (index != null) {
-            return index;
-        }
+    private void provideIndex(Target target, TagKey prefix, UpdateBatch batch, UpdateBatch.Cursor update) {
+        assignments.flushAssignments();
         finishEdits();
-        return content.assignIndexes.buildIndex(content, TagKey.of(bytes, offset, length));
+        content.assignIndexes.discardPartial(updateNumber);
+        indexer = indexer == null ? new AssignIndexer(content, batch) : indexer;
+        target.clearedIndex = indexer.tryBuildIndex(prefix, update, updateNumber);
+        target.unindexed = target.clearedIndex == null ? new UnindexedAssignment(prefix, LongStream.builder()) : null;
+    }
+
+    /** Ends an assignment without an index by a search of each tag of its prefix. Only its own tag may have pending edits. */
+    private void removeFromOtherTags(Target target) {
+        UnindexedAssignment assignment = target.unindexed;
+        if (assignment == null) {
+            return;
+        }
+        target.unindexed = null;
+        assignments.flushAssignments();
+        IdSet rows = IdSet.of(assignment.rows.build().toArray());
+        RowSearch search = new RowSearch(rows);
+        for (int tagId : content.streamIds(assignment.prefix, assignment.prefix).toArray()) {
+            IdSet members = tagId == target.tagId ? IdSet.EMPTY : search.selectMembers(content, tagId);
+            if (!members.isEmpty()) {
+                appendRemovals(tagId, members, rows);
+            }
+        }
+        content.assignIndexes.addCredit(assignment.prefix, SEARCH_COST + search.getCost());
+    }
+
+    /** {@code members} are those of {@code assignedRows} that the tag has. */
+    private void appendRemovals(int tagId, IdSet members, IdSet assignedRows) {
+        boolean isCold = Blocks.isCold(content.directory.getHandle(tagId));
+        if (members.getCardinality() > MAX_STREAMED_UPDATE_SIZE || (isCold && replacedIds != null)) {
+            // Cold tags keep the set until a checkpoint, so they share one.
+            edits.appendImpliedRemovals(tagId, isCold ? assignedRows : members);
+        } else {
+            members.forEach(row -> edits.appendImpliedRemoval(tagId, (int) row));
+        }
+        if (!content.assignIndexes.isEmpty()) {
+            byte[] name = content.names.getName(tagId);
+            recordRows(content.assignIndexes.listCovering(name, 0, name.length), tagId, members, false);
+        }
+        if (edits.getWeight() + edits.getImpliedRemovalCount() >= MAX_PENDING_EDIT_COUNT) {
+            finishEdits();
+        }
+    }
+
+    /** Enters a bulk update into {@code indexes}. One is discarded once such updates have cost as much as building it again. */
+    private void recordRows(List<AssignIndex> indexes, int tagId, IdSet rows, boolean isAdd) {
+        for (AssignIndex index : indexes) {
+            index.bulkRowCount += rows.getCardinality();
+            if (index.bulkRowCount > index.getByteCount() / Integer.BYTES) {
+                content.assignIndexes.discardIndex(index);
+                continue;
+            }
+            for (IdSet.Cursor tile = rows.openCursor(); tile.next(); ) {
+                tile.forEachId(row -> index.recordEdit((int) row, tagId, isAdd));
+                limitIndexes();
+            }
+        }
     }
 
     private static boolean isMerged(UpdateBatch batch, UpdateBatch.Cursor update) {
@@ -290,12 +424,10 @@ final class ApplyRun implements AutoCloseable {
             return;
         }
         edits.appendWholeUpdate(target.tagId, kind, rows);
-        for (AssignIndex index : target.coveringIndexes) {
-            if (kind == Kind.ADD || kind == Kind.REMOVE) {
-                rows.forEach(row -> index.recordEdit((int) row, target.tagId, kind == Kind.ADD));
-            } else {
-                content.assignIndexes.discardIndex(index);
-            }
+        if (kind == Kind.ADD || kind == Kind.REMOVE) {
+            recordRows(target.coveringIndexes, target.tagId, rows, kind == Kind.ADD);
+        } else {
+            target.coveringIndexes.forEach(content.assignIndexes::discardIndex);
         }
     }
 
@@ -310,8 +442,11 @@ final class ApplyRun implements AutoCloseable {
                 continue;
             }
             if (target.clearedIndex != null) {
-                assignments.appendAssignment(target.clearedIndex, target.coveringIndexes, tagId, row, edits);
+                assignments.appendAssignment(target.clearedIndex, target.coveringIndexes, tagId, row);
                 continue;
+            }
+            if (target.unindexed != null) {
+                target.unindexed.rows.add(row);
             }
             if (tagId == NO_TAG) {
                 continue;
@@ -340,22 +475,22 @@ final class ApplyRun implements AutoCloseable {
             newUsers.collectRows(rows.openCursor());
         } else if (kind.deletesUsers()) {
             // The dictionary has retired the rows, so the other tags can keep them.
+            assignments.flushAssignments();
             addNewUsers();
             changedUserCount +=
                     content.selectMembers(KNOWN_USERS, rows.openCursor()).getCardinality();
-            content.getWriter().editTag(KNOWN_USERS, rows::openCursor, false);
+            content.getWriter().editTag(KNOWN_USERS, rows, false);
         } else if (kind == Kind.UNSUPPRESS_USERS) {
             changedUserCount += rows.getCardinality();
         }
     }
 
     private void addNewUsers() {
-        assignments.flushTo(edits);
         newUsers.collectRows(edits, searchedEditCount);
         searchedEditCount = edits.getCount();
         IdSet rows = newUsers.takeRows();
         if (!rows.isEmpty()) {
-            content.getWriter().editTag(KNOWN_USERS, rows::openCursor, true);
+            content.getWriter().editTag(KNOWN_USERS, rows, true);
             content.dictionary.addUserCount(rows.getCardinality());
         }
     }

@@ -1,6 +1,5 @@
 package io.orthant.bitmap.storage;
 
-import io.orthant.bitmap.names.TagSelection;
 import io.orthant.bitmap.rows.RowSet;
 import io.orthant.bitmap.values.ValueSequence;
 import java.util.Arrays;
@@ -14,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ChangedTags implements AutoCloseable {
     private final UnsavedEdits unsaved;
-    private final TagDirectory heldTags;
+    private final RangeContent heldTags;
 
     // The tags that exist, in the order of their names.
     private final int[] tagIds;
@@ -38,7 +37,7 @@ public final class ChangedTags implements AutoCloseable {
             long slot = content.directory.findSlot(tagIds[index]);
             names[index] = content.names.getName(tagIds[index]);
             addSeconds[index] = Slots.getAddSeconds(slot);
-            if (unsaved.isRewritten(tagIds[index]) || ValueTags.isValueBlock(Slots.getHandle(slot))) {
+            if (unsaved.isRewritten(tagIds[index]) || ValueTags.hasValues(slot)) {
                 heldIds.add(tagIds[index]);
             }
         }
@@ -48,7 +47,7 @@ public final class ChangedTags implements AutoCloseable {
                 .sorted()
                 .distinct()
                 .toList();
-        heldTags = content.directory.forkTags(TagSelection.ofIds(heldIds.build().toArray()));
+        heldTags = content.forkTags(heldIds.build().toArray());
     }
 
     /** Returns the current tag, or null at the end. */
@@ -77,22 +76,23 @@ public final class ChangedTags implements AutoCloseable {
 
     /** The result is valid until {@link #close}. */
     public StoredTag readTag() {
-        int[] edits = unsaved.findEdits(tagIds[tagIndex]);
-        long handle = heldTags.getHandle(tagIds[tagIndex]);
-        boolean hasValues = ValueTags.isValueBlock(handle);
+        int tagId = tagIds[tagIndex];
+        int[] edits = unsaved.findEdits(tagId);
         if (edits == null) {
-            return new StoredTag(
-                    Slots.readRows(heldTags.findSlot(tagIds[tagIndex])),
-                    EditSequence.EMPTY,
-                    hasValues ? ValueSequence.of(ValueTags.openBlock(handle)) : null);
+            return new StoredTag(heldTags.readRows(tagId), EditSequence.EMPTY, ValueTags.readValues(heldTags, tagId));
         }
         EditSequence sequence = EditSequence.of(edits);
+        if (!heldTags.hasTag(tagId)) {
+            return new StoredTag(RowSet.EMPTY, sequence, null);
+        }
+        long handle = heldTags.directory.getHandle(tagId);
+        RowSet addedRows = sequence.applyTo(RowSet.EMPTY);
         return new StoredTag(
                 RowSet.EMPTY,
                 sequence,
-                hasValues
-                        ? ValueSequence.of(sequence.applyTo(RowSet.EMPTY), () -> ValueTags.openBlock(handle)::findValue)
-                        : null);
+                Blocks.isCold(handle)
+                        ? new ColdTag(heldTags, tagId, handle).readValues(addedRows)
+                        : ValueSequence.of(addedRows, () -> ValueTags.openBlock(handle)::findValue));
     }
 
     public void advance() {

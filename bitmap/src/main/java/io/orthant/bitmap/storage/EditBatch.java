@@ -2,6 +2,7 @@ package io.orthant.bitmap.storage;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 
 /** The changes that one {@link PageWriter} made. Those of one tag are in the order in which they applied. Immutable. */
@@ -86,6 +87,21 @@ public final class EditBatch {
         void appendDrop(int tagId, byte[] name) {
             appendEdit(EditKind.DROPPED, tagId, 0);
             droppedNames.add(name);
+        }
+
+        /** Replaces the removals with one {@code REPLACED} for each tag that is not in {@code replacedIds}, and adds it there. */
+        void summarizeRemovals(BitSet replacedIds) {
+            EditBatch batch = takeBatch();
+            droppedNames.addAll(batch.droppedNames);
+            for (int index = 0; index < batch.getEditCount(); index++) {
+                int tagId = batch.getTagId(index);
+                if (batch.getKind(index) != EditKind.REMOVE) {
+                    appendEdit(batch.getKind(index), tagId, batch.getRow(index));
+                } else if (!replacedIds.get(tagId)) {
+                    replacedIds.set(tagId);
+                    appendEdit(EditKind.REPLACED, tagId, 0);
+                }
+            }
         }
 
         /** Returns the collected edits, and forgets them. */

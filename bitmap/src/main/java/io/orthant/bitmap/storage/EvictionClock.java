@@ -1,8 +1,9 @@
 package io.orthant.bitmap.storage;
 
+import io.orthant.bitmap.Decimals;
 import io.orthant.bitmap.names.TagDictionary;
+import io.orthant.bitmap.values.ValueBlock;
 import java.util.BitSet;
-import java.util.Objects;
 import java.util.function.IntPredicate;
 
 /** Evicts the tags of one range that no query has read since the previous sweep (the CLOCK algorithm). */
@@ -55,9 +56,7 @@ final class EvictionClock {
                     tagId >= 0 && evictedBytes < targetBytes;
                     tagId = editedIds.nextSetBit(tagId + 1)) {
                 int[] edits = unsaved.findEdits(tagId);
-                boolean isReproducible =
-                        edits != null && (edits.length == 0 || !ValueTags.isValueBlock(directory.getHandle(tagId)));
-                evictedBytes += isReproducible ? evictTag(content, tagId, Objects.requireNonNull(edits)) : 0;
+                evictedBytes += edits == null ? 0 : evictTag(content, tagId, edits);
             }
         }
         return evictedBytes;
@@ -65,14 +64,18 @@ final class EvictionClock {
 
     /** Returns the bytes of the block that it released. */
     private static long evictTag(RangeContent content, int tagId, int[] unsavedEdits) {
-        long coldHandle = Blocks.COLD;
-        for (int edit : unsavedEdits) {
-            coldHandle = content.coldLog.appendEdit(coldHandle, edit);
-        }
         long slot = Pages.locateSlot(content.directory.provideEntry(tagId), tagId);
         long handle = Slots.getHandle(slot);
+        ValueBlock values = ValueTags.isValueBlock(handle) ? ValueTags.openBlock(handle) : null;
+        long coldHandle = Blocks.COLD;
+        for (int edit : unsavedEdits) {
+            long millionths = values == null || edit < 0 ? Decimals.NO_VALUE : values.findValue(edit);
+            coldHandle = millionths == Decimals.NO_VALUE
+                    ? content.coldLog.appendEdit(coldHandle, edit)
+                    : content.coldLog.appendValue(coldHandle, edit, millionths);
+        }
         long byteCount = content.heap.getCapacity(Blocks.getBlock(handle));
-        Slots.setColdValues(slot, ValueTags.isValueBlock(handle));
+        Slots.setColdValues(slot, values != null);
         Slots.setHandle(slot, coldHandle);
         Blocks.release(content.heap, handle);
         return byteCount;

@@ -14,9 +14,12 @@ import io.orthant.bitmap.values.ValueEditor;
 import io.orthant.bitmap.values.ValueSequence;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
-import java.util.function.Supplier;
+import java.util.stream.IntStream;
 
 /**
  * Changes the tags of unshared content, and records each change for {@link RangeContent#appendEdits}. One thread at a time may use a
@@ -24,8 +27,11 @@ import java.util.function.Supplier;
  * a tag must come from an open {@link TagDictionary.Pin}.
  */
 final class PageWriter {
-    /** A larger update loads a cold tag, since the logs would take 16 bytes for each row of a compressed chunk. */
+    /** A cold tag takes a larger update as a whole, since the logs would take 16 bytes for each row of a compressed chunk. */
     static final int MAX_COLD_EDIT_COUNT = 8192;
+
+    /** Up to this size of the cold log, it takes the members of a tag that no file has and that has no memory for its values. */
+    private static final long MAX_COLD_LOG_BYTES = 32 << 20;
 
     /** For more rows, one pass over the tag can be faster than editing it row by row. */
     private static final int MAX_SINGLE_EDIT_COUNT = 32;
@@ -53,12 +59,23 @@ final class PageWriter {
     private final TagEditor editor;
     private final ValueEditor valueEditor;
 
+    /** Whether {@link #summarizeRemovals} will follow, so that no cold tag may log single removals. */
+    private final boolean summarizesRemovals;
+
     // The open tag, the entry of its writable page, and its slot.
     private int tagId;
     private long entry;
     private long slot;
 
+    /** The checkpoint number that the slot had when it was opened. */
+    private int previousCheckpointNumber;
+
     PageWriter(RangeContent content) {
+        this(content, false);
+    }
+
+    PageWriter(RangeContent content, boolean summarizesRemovals) {
+        this.summarizesRemovals = summarizesRemovals;
         this.content = content;
         directory = content.directory;
         heap = content.heap;
@@ -78,48 +95,51 @@ final class PageWriter {
             while (tagEndIndex < toIndex && tagIds[tagEndIndex] == tagIds[index]) {
                 tagEndIndex++;
             }
-            // So many edits of one tag come from a load, whose rows ascend.
-            int endIndex =
-                    tagEndIndex - index > MAX_COLD_EDIT_COUNT ? tagEndIndex : Math.min(tagEndIndex, prefetchedIndex);
+            // So many edits of one tag come from a load, whose rows ascend. A cold tag may be read once per call.
+            int endIndex = tagEndIndex <= prefetchedIndex
+                            || tagEndIndex - index > MAX_COLD_EDIT_COUNT
+                            || Blocks.isCold(directory.getHandle(tagIds[index]))
+                    ? tagEndIndex
+                    : prefetchedIndex;
             applyTagEdits(sorted, index, endIndex);
             index = endIndex;
         }
     }
 
-    /** An add creates the tag, even without rows. {@code rows} returns a rewound cursor each time. */
-    void editTag(int editedId, Supplier<IdSet.Cursor> rows, boolean isAdd) {
+    /** Records each tag with a removal as replaced instead, unless it is in {@code replacedIds}, to which it is added. */
+    void summarizeRemovals(BitSet replacedIds) {
+        edits.summarizeRemovals(replacedIds);
+        hasRewrites = true;
+    }
+
+    /** An add creates the tag, even without rows. */
+    void editTag(int editedId, IdSet rows, boolean isAdd) {
         if (!isAdd && !directory.hasTag(editedId)) {
             return;
         }
-        long rowCount = 0;
-        int tileCount = 0;
-        for (IdSet.Cursor tile = rows.get(); tile.next(); ) {
-            rowCount += tile.getCardinality();
-            tileCount = (int) tile.getChunkIndex() + 1;
-        }
+        long rowCount = rows.getCardinality();
         int oldEditCount = edits.getEditCount();
         openTag(editedId);
-        if (rowCount > MAX_COLD_EDIT_COUNT || (rowCount > 0 && ValueTags.hasValues(slot))) {
+        boolean isBulkEdit = rowCount > MAX_COLD_EDIT_COUNT || (summarizesRemovals && !isAdd);
+        if (isBulkEdit && heap.hasRoom()) {
             loadTag();
         }
         long handle = Slots.getHandle(slot);
         // Counts that follow the edits would start over after each replacement of the known users.
         int maxSingleCount = tagId == TagDictionary.KNOWN_USERS ? MAX_COLD_EDIT_COUNT : MAX_SINGLE_EDIT_COUNT;
-        if (ValueTags.isValueBlock(handle)) {
+        if (isBulkEdit && Blocks.isCold(handle)) {
+            appendBulkEdit(handle, isAdd ? new BulkEdit.Add(rows) : new BulkEdit.Remove(rows));
+            addedPairCount += isAdd ? rowCount : -rowCount;
+        } else if (ValueTags.isValueBlock(handle)) {
             boolean recordsRows = openValues(rowCount);
-            for (IdSet.Cursor tile = rows.get(); tile.next(); ) {
-                tile.forEachId(
-                        row -> editValue(isAdd ? SortedEdits.ADD : SortedEdits.REMOVE, (int) row, 0, recordsRows));
-            }
+            rows.forEach(row -> editValue(isAdd ? SortedEdits.ADD : SortedEdits.REMOVE, (int) row, 0, recordsRows));
             finishValues();
         } else if (rowCount > maxSingleCount
                 && !Blocks.isCold(handle)
                 && rowCount * MAX_REWRITE_BYTES_PER_EDIT >= Blocks.getByteCount(handle)) {
-            mergeRows(rows.get(), rowCount, tileCount, isAdd);
+            mergeRows(rows.openCursor(), rowCount, BlockCodec.countTiles(rows.openCursor()), isAdd);
         } else {
-            for (IdSet.Cursor tile = rows.get(); tile.next(); ) {
-                tile.forEachId(row -> editRow((int) row, isAdd));
-            }
+            rows.forEach(row -> editRow((int) row, isAdd));
         }
         if (isAdd) {
             setAddSeconds(oldEditCount);
@@ -143,6 +163,14 @@ final class PageWriter {
             Arrays.setAll(rows, index -> Memory.getInt(sourceRows, index));
             openTag(targetId);
             setInlineRows(rows);
+            finishReplacement();
+            return;
+        }
+        if (Blocks.isCold(handle) && !heap.hasRoom()) {
+            boolean hasValues = ValueTags.hasValues(directory.findSlot(sourceId));
+            openTag(targetId);
+            setBlock(content.coldLog.appendBulkEdit(handle, new BulkEdit.Rename(TagKey.of(content.names, sourceId))));
+            Slots.setColdValues(slot, hasValues);
             finishReplacement();
             return;
         }
@@ -174,7 +202,7 @@ final class PageWriter {
     }
 
     /** Applies an update in rows that names a tag to {@code updatedId}, and leaves the known users as they are. */
-    void applyUpdate(int updatedId, UpdateBatch.Kind kind, Supplier<IdSet.Cursor> rows) {
+    void applyUpdate(int updatedId, UpdateBatch.Kind kind, IdSet rows) {
         switch (kind) {
             case ADD, REMOVE -> editTag(updatedId, rows, kind == UpdateBatch.Kind.ADD);
             case CLEAR -> replaceTag(updatedId, RowSet.EMPTY);
@@ -194,6 +222,9 @@ final class PageWriter {
         }
         int oldEditCount = edits.getEditCount();
         openTag(sorted.tagIds()[fromIndex]);
+        if (summarizesRemovals && IntStream.range(fromIndex, toIndex).anyMatch(at -> kinds[at] == SortedEdits.REMOVE)) {
+            loadTag();
+        }
         int index = fromIndex;
         for (boolean hasValues = ValueTags.hasValues(slot); index < toIndex; index++) {
             if (kinds[index] == SortedEdits.STAMP) {
@@ -205,6 +236,9 @@ final class PageWriter {
             editRow(sorted.rows()[index], kinds[index] != SortedEdits.REMOVE);
         }
         if (index < toIndex) {
+            if (!heap.hasRoom()) {
+                evictPlainTag(edits.getEditCount() == oldEditCount);
+            }
             applyValueEdits(sorted, index, toIndex);
         }
         if (hasAdd) {
@@ -220,12 +254,105 @@ final class PageWriter {
         if (sorted.kinds()[index] == SortedEdits.PUT) {
             return true;
         }
-        loadTag();
-        return !Slots.containsRow(slot, sorted.rows()[index]);
+        if (!heap.isExhausted()) {
+            loadTag();
+        }
+        return !Blocks.isCold(Slots.getHandle(slot)) && !Slots.containsRow(slot, sorted.rows()[index]);
+    }
+
+    /**
+     * Makes the open tag cold instead of giving it values, which take up to 64 times the memory of a bitset, and far more than runs.
+     *
+     * @param isUnedited whether the tag is as it was when it was opened
+     */
+    private void evictPlainTag(boolean isUnedited) {
+        long handle = Slots.getHandle(slot);
+        int encoding = Blocks.getEncoding(handle);
+        if (encoding != Blocks.BITSET && encoding != Blocks.RUNS) {
+            return;
+        }
+        if (isUnedited && content.log.isCertainlySaved(previousCheckpointNumber)) {
+            setBlock(Blocks.COLD);
+        } else if (content.coldLog.getUnsavedBytes() + Blocks.getByteCount(handle) <= MAX_COLD_LOG_BYTES) {
+            BulkEdit edit = new BulkEdit.Create(Slots.readRows(slot).collectRows());
+            setBlock(Blocks.COLD);
+            appendBulkEdit(Blocks.COLD, edit);
+        }
+        Slots.setColdValues(slot, false);
+    }
+
+    private void appendBulkEdit(long coldHandle, BulkEdit edit) {
+        Slots.setHandle(slot, content.coldLog.appendBulkEdit(coldHandle, edit));
+        recordRewrite(EditKind.REPLACED);
+    }
+
+    /** Logs the edits of the open tag, which stays cold. Increments take one pass over its files. */
+    private void applyColdValueEdits(SortedEdits sorted, int fromIndex, int toIndex, IdSet incrementedRows) {
+        Map<Integer, Long> valuesByRow = new HashMap<>();
+        if (!incrementedRows.isEmpty()) {
+            incrementedRows.forEach(row -> valuesByRow.put((int) row, Decimals.NO_VALUE));
+            ColdTag tag = new ColdTag(content, tagId, Slots.getHandle(slot));
+            tag.readValues(RowSet.of(incrementedRows).intersect(tag.readRows()).cacheSinglePart())
+                    .visitMembers(valuesByRow::put);
+        }
+        for (int index = fromIndex; index < toIndex; index++) {
+            byte kind = sorted.kinds()[index];
+            int row = sorted.rows()[index];
+            long oldValue = valuesByRow.getOrDefault(row, Decimals.NO_VALUE);
+            if (kind == SortedEdits.ADD) {
+                editRow(row, true);
+                valuesByRow.replace(row, Decimals.NO_VALUE, Decimals.ONE);
+            } else if (kind == SortedEdits.REMOVE) {
+                editRow(row, false);
+                valuesByRow.replace(row, Decimals.NO_VALUE);
+            } else if (kind != SortedEdits.STAMP) {
+                long operand = Objects.requireNonNull(sorted.values())[index];
+                long value = kind == SortedEdits.PUT || oldValue == Decimals.NO_VALUE ? operand : oldValue + operand;
+                if (Decimals.isValid(value)) {
+                    putColdValue(row, value);
+                    valuesByRow.replace(row, value);
+                } else {
+                    recordOverflow(row, operand);
+                }
+            }
+        }
+    }
+
+    private void putColdValue(int row, long millionths) {
+        if (millionths == Decimals.ONE && !Slots.hasColdValues(slot)) {
+            editRow(row, true);
+            return;
+        }
+        Slots.setHandle(slot, content.coldLog.appendValue(Slots.getHandle(slot), row, millionths));
+        Slots.setColdValues(slot, true);
+        edits.appendEdit(EditKind.UNCHECKED_ADD, tagId, row);
+        addedPairCount++;
+    }
+
+    private void recordOverflow(int row, long millionths) {
+        TagKey key = TagKey.of(content.names, tagId);
+        if (!key.isInternal()) {
+            overflows.add(new OverflowedPair(key, row, millionths));
+        }
     }
 
     private void applyValueEdits(SortedEdits sorted, int fromIndex, int toIndex) {
-        loadTag();
+        if (Blocks.isCold(Slots.getHandle(slot))) {
+            IdSet incrementedRows = IdSet.of(IntStream.range(fromIndex, toIndex)
+                    .filter(index -> sorted.kinds()[index] == SortedEdits.INCREMENT)
+                    .mapToLong(index -> sorted.rows()[index])
+                    .toArray());
+            // Reading the old values costs about as much as loading the tag, which spares later increments that.
+            if (heap.isExhausted() || (incrementedRows.isEmpty() && toIndex - fromIndex <= MAX_COLD_EDIT_COUNT)) {
+                applyColdValueEdits(sorted, fromIndex, toIndex, incrementedRows);
+                return;
+            }
+            loadTag();
+        }
+        // Unlike other edits, an increment needs the tag in memory.
+        if (sorted.kinds()[fromIndex] == SortedEdits.INCREMENT) {
+            Slots.setAccessed(slot, true);
+        }
         if (!ValueTags.isValueBlock(Slots.getHandle(slot))) {
             setBlock(ValueTags.encode(heap, ValueSequence.EMPTY.selectRows(Slots.readRows(slot)), _ -> {}));
         }
@@ -267,10 +394,7 @@ final class PageWriter {
             change = kind == SortedEdits.REMOVE ? EditKind.REMOVE : EditKind.ADD;
             addedPairCount += kind == SortedEdits.REMOVE ? -1 : 1;
         } else if (kind == SortedEdits.INCREMENT && !Decimals.isValid(oldValue + millionths)) {
-            TagKey key = TagKey.of(content.names, tagId);
-            if (!key.isInternal()) {
-                overflows.add(new OverflowedPair(key, row, millionths));
-            }
+            recordOverflow(row, millionths);
         } else if (kind == SortedEdits.INCREMENT || (kind == SortedEdits.PUT && oldValue != millionths)) {
             change = EditKind.VALUE;
         }
@@ -290,6 +414,7 @@ final class PageWriter {
             content.names.retainIds(tagId >>> PAGE_BITS, 1L << tagId);
             recordRewrite(EditKind.CREATED);
         }
+        previousCheckpointNumber = Slots.getCheckpointNumber(slot);
         Slots.setCheckpointNumber(slot, content.log.getCheckpointNumber());
     }
 

@@ -23,6 +23,7 @@ final class PendingEdits {
     private long @Nullable [] values;
     private int count;
     private long wholeUpdateBytes;
+    private long impliedRemovalCount;
 
     int getCount() {
         return count;
@@ -31,6 +32,11 @@ final class PendingEdits {
     /** Returns the work of the edits, as a number of single ones. */
     long getWeight() {
         return count + wholeUpdateBytes / Long.BYTES;
+    }
+
+    /** Returns the removed pairs that no batch lists, since they follow from an assignment. */
+    long getImpliedRemovalCount() {
+        return impliedRemovalCount;
     }
 
     /** Returns the row that the edit at {@code index} adds to its tag, or -1. */
@@ -54,6 +60,16 @@ final class PendingEdits {
         tagIds[count] = tagId;
         rows[count] = row;
         kinds[count++] = kind;
+    }
+
+    void appendImpliedRemoval(int tagId, int row) {
+        appendEdit(tagId, row, SortedEdits.REMOVE);
+        impliedRemovalCount++;
+    }
+
+    void appendImpliedRemovals(int tagId, IdSet removedRows) {
+        appendWholeUpdate(tagId, UpdateBatch.Kind.REMOVE, removedRows);
+        impliedRemovalCount += removedRows.getCardinality();
     }
 
     void appendValueEdit(int tagId, int row, byte kind, long value) {
@@ -113,7 +129,7 @@ final class PendingEdits {
             if (kinds[index] == WHOLE_UPDATE) {
                 writer.applyEdits(edits, start, index);
                 WholeUpdate update = wholeUpdates.get(rows[index]);
-                writer.applyUpdate(tagIds[index], update.kind, update.rows::openCursor);
+                writer.applyUpdate(tagIds[index], update.kind, update.rows);
                 start = index + 1;
             }
         }

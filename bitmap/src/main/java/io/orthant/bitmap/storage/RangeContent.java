@@ -16,7 +16,6 @@ import io.orthant.bitmap.rows.RowSet;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Objects;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -128,8 +127,12 @@ final class RangeContent {
                 .flatMapToInt(prefix -> Arrays.stream(
                         names.selectTags(new Expression.Pattern(prefix)).toIds(directory::getPageMask)));
         IntStream named = tags.names().stream().mapToInt(name -> findId(TagKey.of(name)));
-        int[] keptIds = IntStream.concat(IntStream.concat(matches, named), IntStream.of(KNOWN_USERS))
-                .toArray();
+        return forkTags(IntStream.concat(IntStream.concat(matches, named), IntStream.of(KNOWN_USERS))
+                .toArray());
+    }
+
+    /** Returns a fork with only the tags {@code keptIds}. */
+    RangeContent forkTags(int[] keptIds) {
         TagDirectory keptDirectory = directory.forkTags(TagSelection.ofIds(keptIds));
         boolean needsEdits = coldLog.getUnsavedBytes() > 0
                 && Arrays.stream(keptIds)
@@ -295,11 +298,10 @@ final class RangeContent {
         if (!Blocks.isCold(handle)) {
             return slot == 0 ? RowSet.EMPTY : Slots.readRows(slot);
         }
-        StoredTag saved = Objects.requireNonNull(source).readTag(TagKey.of(names, tagId));
-        return EditSequence.of(coldLog.readEdits(handle)).applyTo(saved.computeMembers());
+        return new ColdTag(this, tagId, handle).readRows();
     }
 
-    /** Returns those of {@code rows} that are in a tag that is always resident. */
+    /** Returns those of {@code rows} that are in a tag that is not cold. */
     IdSet selectMembers(int tagId, IdSet.Cursor rows) {
         IdSet.Builder members = new IdSet.Builder();
         long slot = directory.findSlot(tagId);
@@ -315,10 +317,6 @@ final class RangeContent {
 
     /** Returns a function that removes the rows of deleted users and of the other half of a split. */
     UnaryOperator<RowSet> createRowFilter() {
-        if (!dictionary.hasRetiredRows()) {
-            return UnaryOperator.identity();
-        }
-        RowSet visibleRows = dictionary.selectRowSet(interval).cacheSinglePart();
-        return rows -> rows.intersect(visibleRows);
+        return dictionary.hasRetiredRows() ? new RowFilter(this) : UnaryOperator.identity();
     }
 }

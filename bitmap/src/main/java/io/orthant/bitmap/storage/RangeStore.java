@@ -169,16 +169,21 @@ public final class RangeStore implements AutoCloseable {
 
     /** Returns the sum of the sizes of {@code tags}. */
     public long countPairs(TagSet tags) {
-        return countMembers(getVersion().getContent().listIds(tags, UnaryOperator.identity()));
+        return countPairs(List.of(tags))[0];
     }
 
-    /** Returns the sum of the sizes of the staged copies of {@code tags}. */
-    public long countStagedPairs(TagSet tags) {
-        return countMembers(getVersion().getContent().listIds(tags, TagKey::toStagedKey));
+    /** Returns for each of {@code tagSets} the sum of the sizes of its tags. */
+    public long[] countPairs(List<TagSet> tagSets) {
+        return countMembers(tagSets, UnaryOperator.identity());
+    }
+
+    /** Like {@link #countPairs}, for the staged copies. */
+    public long[] countStagedPairs(List<TagSet> tagSets) {
+        return countMembers(tagSets, TagKey::toStagedKey);
     }
 
     public long countStagedMembers(String tag) {
-        return countStagedPairs(TagSet.ofName(tag));
+        return countStagedPairs(List.of(TagSet.ofName(tag)))[0];
     }
 
     public void switchToStaged(TagSwitch tagSwitch) {
@@ -222,6 +227,7 @@ public final class RangeStore implements AutoCloseable {
         long[] evictedBytes = {0};
         editContent(target -> {
             target.assignIndexes.discardUnused(target.clockSeconds, false);
+            target.assignIndexes.discardExcess(target.heap);
             evictedBytes[0] = evictionClock.evictTags(target, targetBytes);
         });
         return evictedBytes[0];
@@ -378,11 +384,14 @@ public final class RangeStore implements AutoCloseable {
         applyChange(0, target -> target.restrictInterval(interval));
     }
 
-    private long countMembers(int[] tagIds) {
-        UnaryOperator<RowSet> rowFilter = version.getContent().createRowFilter();
-        return Arrays.stream(tagIds)
-                .mapToLong(tagId -> rowFilter.apply(content.readRows(tagId)).countRows())
-                .sum();
+    private long[] countMembers(List<TagSet> tagSets, UnaryOperator<TagKey> toCopy) {
+        UnaryOperator<RowSet> rowFilter = getVersion().getContent().createRowFilter();
+        return tagSets.stream()
+                .mapToLong(tags -> Arrays.stream(content.listIds(tags, toCopy))
+                        .mapToLong(tagId ->
+                                rowFilter.apply(content.readRows(tagId)).countRows())
+                        .sum())
+                .toArray();
     }
 
     /** Applies a logical change, which must be stated in IDs so that it can be repeated on other row numbers. */

@@ -50,38 +50,62 @@ final class StagedInput {
                 String tag = update.getTag();
                 IdSet users = IdSets.subtract(IdSets.collect(update.getIds()), deletedUsers);
                 newUsers.collectRows(users.openCursor());
-                IdSet rows = hasTagSets
-                        ? RowSet.of(users)
-                                .subtract(readCopy(sets.getMaskTag(tag)))
-                                .collectRows()
-                        : users;
                 int copyId = StagedTags.provideCopyId(pin, tag);
+                IdSet rows = hasTagSets ? IdSets.subtract(users, selectMembers(sets.getMaskTag(tag), users)) : users;
                 List<String> prefixes = hasTagSets
                         ? assignedPrefixes.stream().filter(tag::startsWith).toList()
                         : List.of();
-                if (update.getKind().hasValues()
-                        || !prefixes.isEmpty()
-                        || (hasTagSets && content.hasTag(findCopyId(sets.getIncrementsTag(tag))))) {
+                if (update.getKind().hasValues()) {
                     stageValues(update, rows, prefixes, copyId);
-                } else if (content.hasTag(copyId)) {
-                    writer.editTag(copyId, rows::openCursor, true);
+                } else if (!prefixes.isEmpty()
+                        || (hasTagSets && content.hasTag(findCopyId(sets.getIncrementsTag(tag))))) {
+                    stageBesideUpdates(update, rows, prefixes, copyId);
                 } else {
-                    // One record instead of one per row, which would push the ordinary edits out of the edit stream.
-                    writer.replaceTag(copyId, RowSet.of(rows));
-                    writer.addedPairCount += rows.getCardinality();
+                    stageRows(rows, copyId);
                 }
             }
             IdSet unknownUsers = newUsers.takeRows();
             if (!unknownUsers.isEmpty()) {
-                writer.editTag(StagedTags.provideCopyId(pin, sets.getNewUsersTag()), unknownUsers::openCursor, true);
+                writer.editTag(StagedTags.provideCopyId(pin, sets.getNewUsersTag()), unknownUsers, true);
             }
+        }
+    }
+
+    private void stageRows(IdSet rows, int copyId) {
+        PageWriter writer = content.getWriter();
+        if (content.hasTag(copyId)) {
+            writer.editTag(copyId, rows, true);
+        } else {
+            // One record instead of one per row, which would push the ordinary edits out of the edit stream.
+            writer.replaceTag(copyId, RowSet.of(rows));
+            writer.addedPairCount += rows.getCardinality();
+        }
+    }
+
+    /** Stages an add with the result of {@link #stageValues}, but expands only the rows that may keep or get a value, a tile at a time. */
+    private void stageBesideUpdates(UpdateBatch.Cursor update, IdSet unmaskedRows, List<String> prefixes, int copyId) {
+        String tag = update.getTag();
+        IdSet expandedRows = IdSets.unite(
+                selectMembers(sets.getIncrementsTag(tag), unmaskedRows),
+                selectMembers(sets.getOwnAssignmentsTag(tag), unmaskedRows));
+        if (content.hasTag(copyId) && ValueTags.hasValues(content.directory.findSlot(copyId))) {
+            expandedRows = IdSets.unite(expandedRows, selectMembers(tag, unmaskedRows));
+        }
+        IdSet rows = IdSets.subtract(unmaskedRows, expandedRows);
+        for (String prefix : prefixes) {
+            rows = IdSets.subtract(rows, selectMembers(sets.getAssignmentsTag(prefix), rows));
+        }
+        stageRows(rows, copyId);
+        for (IdSet.Cursor tile = expandedRows.openCursor(); tile.next(); ) {
+            stageValues(update, new IdSet.Builder().addChunk(tile).build(), prefixes, copyId);
         }
     }
 
     /** Stages the pairs of {@code update} that are in {@code unmaskedRows}. */
     private void stageValues(UpdateBatch.Cursor update, IdSet unmaskedRows, List<String> prefixes, int copyId) {
-        long[] rows = IdSets.collect(update.getIds()).toArray();
         long[] keptRows = unmaskedRows.toArray();
+        long[] rows =
+                update.getKind().hasValues() ? IdSets.collect(update.getIds()).toArray() : keptRows;
         long[] values = readValues(sets.getIncrementsTag(update.getTag()), keptRows);
         long[] ownAssignments = readValues(sets.getOwnAssignmentsTag(update.getTag()), keptRows);
         List<long[]> assignments = new ArrayList<>();
@@ -118,6 +142,12 @@ final class StagedInput {
             }
         }
         return values;
+    }
+
+    /** Returns those of {@code rows} that are in the staged copy of {@code tag}. */
+    private IdSet selectMembers(String tag, IdSet rows) {
+        int copyId = findCopyId(tag);
+        return content.hasTag(copyId) ? new RowSearch(rows).selectMembers(content, copyId) : IdSet.EMPTY;
     }
 
     private RowSet readCopy(String tag) {

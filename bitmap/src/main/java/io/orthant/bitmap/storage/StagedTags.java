@@ -28,7 +28,7 @@ final class StagedTags {
                 if (update.getKind() == UpdateBatch.Kind.INCREMENT) {
                     incrementValues(copyId, update);
                 } else {
-                    writer.applyUpdate(copyId, update.getKind(), update::getIds);
+                    writer.applyUpdate(copyId, update.getKind(), IdSets.collect(update.getIds()));
                 }
             }
         }
@@ -97,7 +97,7 @@ final class StagedTags {
                     .subtract(content.readRows(KNOWN_USERS))
                     .collectRows();
             if (!rows.isEmpty()) {
-                writer.editTag(KNOWN_USERS, rows::openCursor, true);
+                writer.editTag(KNOWN_USERS, rows, true);
                 content.dictionary.addUserCount(rows.getCardinality());
             }
         }
@@ -106,11 +106,20 @@ final class StagedTags {
     void discardTags(TagSet targets) {
         for (int copyId : content.listIds(targets, TagKey::toStagedKey)) {
             // The mask of a replace gives rows to deleted users, whose IDs must not outlive it.
-            if (content.readRows(copyId).subtract(content.readRows(KNOWN_USERS)).countRows(0) > 0) {
+            if (!content.dictionary.hasUnusedRows() && hasUnknownUsers(copyId)) {
                 content.dictionary.markUnusedRows();
             }
             writer.dropTag(copyId);
         }
+    }
+
+    private boolean hasUnknownUsers(int copyId) {
+        for (IdSet rows : content.readRows(copyId)) {
+            if (new RowSearch(rows).selectMembers(content, KNOWN_USERS).getCardinality() < rows.getCardinality()) {
+                return true;
+            }
+        }
+        return false;
     }
 
     private RowSet readCopy(String tag) {

@@ -82,14 +82,14 @@ public final class SuppressionList implements SuppressedRows {
     @Override
     public void addRows(IdSet rows) {
         if (!rows.isEmpty()) {
-            content.getWriter().editTag(TAG_ID, rows::openCursor, true);
+            content.getWriter().editTag(TAG_ID, rows, true);
         }
     }
 
     @Override
     public IdSet removeRows(IdSet rows) {
         IdSet suppressedRows = content.selectMembers(TAG_ID, rows.openCursor());
-        content.getWriter().editTag(TAG_ID, suppressedRows::openCursor, false);
+        content.getWriter().editTag(TAG_ID, suppressedRows, false);
         return suppressedRows;
     }
 

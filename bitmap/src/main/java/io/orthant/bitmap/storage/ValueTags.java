@@ -8,13 +8,12 @@ import io.orthant.bitmap.rows.RowSet;
 import io.orthant.bitmap.values.ValueBlock;
 import io.orthant.bitmap.values.ValueBlockBuilder;
 import io.orthant.bitmap.values.ValueSequence;
-import java.util.Objects;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The tags with the encoding {@link Blocks#VALUES}. A tag gets it with its first value other than 1, and keeps it until it is replaced.
- * It is loaded before any edit, and evicted only without unsaved edits. So its files hold the value of each row that was edited since.
+ * A checkpoint saves the value of each row that was edited since the previous one.
  */
 final class ValueTags {
     private ValueTags() {}
@@ -60,8 +59,8 @@ final class ValueTags {
         if (isValueBlock(handle)) {
             return ValueSequence.of(openBlock(handle));
         }
-        StoredTag saved = Objects.requireNonNull(content.source).readTag(TagKey.of(content.names, tagId));
-        return Objects.requireNonNullElse(saved.values(), ValueSequence.EMPTY).selectRows(saved.computeMembers());
+        ColdTag tag = new ColdTag(content, tagId, handle);
+        return tag.readValues(tag.readRows());
     }
 
     /** Returns a hash of the users of {@code rows} and their values, to which the value 1 adds nothing. */

@@ -107,7 +107,7 @@ class PageWriterTest {
             edited.add(generateRow(members));
         }
         boolean isAdd = random.nextInt(3) > 0;
-        content.getWriter().editTag(tagId, toIdSet(edited)::openCursor, isAdd);
+        content.getWriter().editTag(tagId, toIdSet(edited), isAdd);
         if (isAdd) {
             members.or(edited);
             model.put(tagId, members);

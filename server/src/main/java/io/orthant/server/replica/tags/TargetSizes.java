@@ -22,9 +22,8 @@ public record TargetSizes(long[] currentCounts, long[] stagedCounts) {
     }
 
     public static TargetSizes measureTargets(RangeStore store, TagSet targets) {
-        return new TargetSizes(
-                listTargets(targets).stream().mapToLong(store::countPairs).toArray(),
-                listTargets(targets).stream().mapToLong(store::countStagedPairs).toArray());
+        List<TagSet> tagSets = listTargets(targets);
+        return new TargetSizes(store.countPairs(tagSets), store.countStagedPairs(tagSets));
     }
 
     public static TargetSizes decode(byte[] bytes) {
