@@ -61,7 +61,7 @@ class RestoreCheck:
         self.session = replace(source, urls=[node.url for node in cluster.nodes], stop_event=threading.Event())
         self.history = source.history
         # The reads are compared with the time of the backup. audience_check.py restores with the later erasures.
-        self.body = {"name": backup.name, "timeout_ms": 15_000, "skip_erasures": True}
+        self.body = {"name": backup.name, "timeout_ms": 15_000, "skip_erasures": True, "new_data_set": True}
         self.new_tag = source.prefix + "during-restore"
         self.executor = ThreadPoolExecutor(2)
         self.has_started = threading.Event()

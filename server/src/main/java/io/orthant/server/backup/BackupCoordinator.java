@@ -96,6 +96,7 @@ public final class BackupCoordinator {
     private final SettingsBackup settings;
     private final ErasureShipper shipper;
     private final BackupScheduler scheduler;
+    private final ClaimProtocol claims;
     private final Counter failureCounter;
 
     /** @param storage the only location that is accessed; null disables backups */
@@ -122,6 +123,7 @@ public final class BackupCoordinator {
         shipper = new ErasureShipper(
                 environment, replicas, view, storage == null ? null : new ErasureWriter(storage)::writeFile);
         scheduler = new BackupScheduler(environment, replicas, view, storage, this::createBackup, this::verifyBackup);
+        claims = new ClaimProtocol(environment.loop(), replicas, view, storage);
         failureCounter = Counter.builder("orthant.backup.failures")
                 .description("Backups that this node has begun and not completed")
                 .register(environment.metrics());
@@ -138,6 +140,7 @@ public final class BackupCoordinator {
         worker.start();
         shipper.start();
         scheduler.start();
+        claims.start();
     }
 
     /** Interrupts this node's tasks, and returns once none reads a replica. The event loop must have stopped. */
@@ -221,11 +224,14 @@ public final class BackupCoordinator {
                 options);
     }
 
-    /** Checks the manifest, and the checksum and content of every file. */
+    /** Checks what a restore checks: the manifest, the erasures since, and the checksum and content of every file. */
     public BackupSummary verifyBackup(String name) {
         BackupDirectory directory = new BackupDirectory(storage, name);
-        return translateFailures(
-                name, ErrorCode.INVALID_REQUEST, () -> verifyFiles(name, directory.readManifest(), new HashSet<>()));
+        return translateFailures(name, ErrorCode.INVALID_REQUEST, () -> {
+            Manifest manifest = directory.readManifest();
+            verifyErasures(manifest, false);
+            return verifyFiles(name, manifest, new HashSet<>());
+        });
     }
 
     /**
@@ -269,6 +275,7 @@ public final class BackupCoordinator {
         writes.changeErasures(ErasureLog.Step.SET_DATA_SET, dataSetId, STEP_TIMEOUT)
                 .join();
         new ErasureArchive(BackupDirectory.requireStorage(storage), dataSetId).startRecord(startMillis);
+        var _ = claims.updateClaims(dataSetId);
         return new Manifest.Origin(dataSetId, view.getClusterId(), startMillis);
     }
 
@@ -336,6 +343,11 @@ public final class BackupCoordinator {
                 return;
             }
         }
+    }
+
+    private void verifyErasures(Manifest manifest, boolean allowsGaps) throws IOException {
+        new ErasureArchive(BackupDirectory.requireStorage(storage), manifest.origin().dataSetId())
+                .verifyFiles(manifest, allowsGaps);
     }
 
     private BackupSummary verifyFiles(String name, Manifest manifest, Set<String> failedNodeIds) throws IOException {
@@ -459,10 +471,10 @@ public final class BackupCoordinator {
         public CompletableFuture<?> verifyBackup() {
             return runOnOwnThread(() -> {
                 if (!options.skipsErasures()) {
-                    new ErasureArchive(
-                                    BackupDirectory.requireStorage(storage),
-                                    manifest.origin().dataSetId())
-                            .verifyFiles(manifest, options.allowsMissingErasures());
+                    verifyErasures(manifest, options.allowsMissingErasures());
+                }
+                if (!options.startsNewDataSet() && !options.takesOver()) {
+                    claims.claimDataSet(manifest.origin().dataSetId());
                 }
                 return verifyFiles(name, manifest, failedNodeIds);
             });
@@ -490,6 +502,10 @@ public final class BackupCoordinator {
                             ErrorCode.CONFLICT,
                             "after the restore the cluster holds " + restored + ", but backup " + name + " holds "
                                     + loaded + "; repeat the restore or abandon it");
+                }
+                // Last, so that a restore that fails supersedes no cluster.
+                if (options.takesOver()) {
+                    claims.takeOverDataSet(dataSetId);
                 }
                 loadedCounts = loaded;
                 return manifest.createSummary(name);

@@ -11,7 +11,6 @@ import io.orthant.server.runtime.EventLoop;
 import io.orthant.server.storage.Storage;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -98,20 +97,26 @@ final class BackupScheduler {
         return schedule == null ? 0 : (double) schedule.intervalSeconds();
     }
 
+    /** Returns null unless this node leads the first range, and no restore has closed it. Only the event loop may call it. */
+    static @Nullable Long findLedDataSetId(LocalReplicas replicas) {
+        LocalReplica replica = replicas.findReplica(RangeDescriptor.toRangeId(0));
+        return replica != null && replica.isLeader() && replica.getView().attributes().fence().isOpen()
+                ? replica.getView().attributes().erasures().getDataSetId()
+                : null;
+    }
+
     private void startDuePass() {
         Storage location = storage;
-        LocalReplica replica = location == null ? null : replicas.findReplica(RangeDescriptor.toRangeId(0));
-        if (location == null || isRunning || replica == null || !replica.isLeader()) {
+        Long storedId = location == null ? null : findLedDataSetId(replicas);
+        if (location == null || isRunning || storedId == null) {
             return;
         }
-        long storedId = replica.getView().attributes().erasures().getDataSetId();
         BackupSchedule schedule = BackupSchedule.findSchedule(view);
         long periodStartMillis = schedule == null ? 0 : schedule.computePeriodStartMillis(loop.getWallClockMillis());
         boolean isDue = loop.getNanoTime() - nextPassNanos >= 0
                 || periodStartMillis != lastPeriodStartMillis
                 || !Objects.equals(schedule, lastSchedule);
         if (!isDue
-                || !replica.getView().attributes().fence().isOpen()
                 || (schedule == null && storedId == ErasureLog.NO_DATA_SET)) {
             return;
         }
@@ -134,8 +139,7 @@ final class BackupScheduler {
     }
 
     private void runPass(Storage location, long dataSetId, @Nullable BackupSchedule schedule) throws IOException {
-        List<Long> lineage = new ArrayList<>(view.getPreviousClusterIds());
-        lineage.add(view.getClusterId());
+        List<Long> lineage = ClaimProtocol.listLineage(view);
         Set<Long> ownIds = Set.copyOf(lineage);
         BackupInventory inventory = BackupInventory.readInventory(location);
         inventory.selectBackups(dataSetId).stream()
@@ -151,8 +155,9 @@ final class BackupScheduler {
                 LOGGER.info("Wrote the scheduled backup {}", name);
                 inventory = BackupInventory.readInventory(location);
             }
-            List<String> expiredNames =
-                    new ScheduledBackups(inventory, dataSetId, ownIds, schedule, nowMillis).listExpiredNames();
+            Set<Long> prunableIds = new ErasureArchive(location, dataSetId).readClaims().selectPrunableIds(
+                    lineage, inventory.selectBackups(dataSetId).stream().mapToLong(item -> item.origin().clusterId()));
+            List<String> expiredNames = new ScheduledBackups(inventory, dataSetId, prunableIds, schedule, nowMillis).listExpiredNames();
             // A concurrent pass may have written a newer one, which this pass would not verify.
             if (!expiredNames.isEmpty() && !expiredNames.contains(name)) {
                 backupVerifier.accept(name);

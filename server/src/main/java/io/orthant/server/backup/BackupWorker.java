@@ -325,7 +325,7 @@ final class BackupWorker {
                 directory,
                 file,
                 batch -> {
-                    // The manifest has no checksum, and a range must never mix the two types.
+                    // A manifest may have no checksum, and a range must never mix the two types.
                     if (!batch.hasOnlyIds(view.getIdType() == IdType.STRING)) {
                         throw new IOException("the IDs in file " + file.name() + " are not of the manifest's id_type");
                     }
@@ -339,7 +339,7 @@ final class BackupWorker {
         ErasureFiles cached = erasureFiles;
         if (cached == null || cached.epoch != epoch) {
             ErasureArchive archive = new ErasureArchive(BackupDirectory.requireStorage(storage), origin.dataSetId());
-            cached = new ErasureFiles(epoch, archive.readFiles(origin.startedAtMillis()));
+            cached = new ErasureFiles(epoch, archive.readApplicableFiles(origin));
             erasureFiles = cached;
         }
         return cached.files;

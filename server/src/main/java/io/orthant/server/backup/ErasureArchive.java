@@ -1,5 +1,6 @@
 package io.orthant.server.backup;
 
+import io.orthant.server.backup.DataSetClaims.Relation;
 import io.orthant.server.runtime.InterruptibleFutures;
 import io.orthant.server.storage.Storage;
 import java.io.IOException;
@@ -9,6 +10,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -16,6 +18,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.LongPredicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 
 /**
  * The {@link ErasureFile}s of one data set in the backup location. Each name starts with a time in Unix milliseconds. An empty
@@ -38,9 +41,25 @@ final class ErasureArchive {
     private final Storage storage;
     private final String path;
 
+    /** Apart from the erasures, since it is listed often. */
+    private final String claimsPath;
+
     ErasureArchive(Storage storage, long dataSetId) {
         this.storage = storage;
         path = ROOT_NAME + "/" + HexFormat.of().toHexDigits(dataSetId);
+        claimsPath = ROOT_NAME + "/owners/" + HexFormat.of().toHexDigits(dataSetId);
+    }
+
+    boolean exists() throws IOException {
+        return !listNames().isEmpty();
+    }
+
+    DataSetClaims readClaims() throws IOException {
+        return DataSetClaims.parseNames(listNames(claimsPath));
+    }
+
+    void writeClaim(DataSetClaims.Entry entry) throws IOException {
+        createExecutor().executeAction(() -> storage.writeFile(claimsPath + "/" + entry.formatName(), new byte[0]));
     }
 
     /** It has no timeout. */
@@ -63,7 +82,7 @@ final class ErasureArchive {
     /** Throws if a file that a restore of {@code manifest} needs is damaged, or unless {@code allowsGaps}, if erasures are missing. */
     void verifyFiles(Manifest manifest, boolean allowsGaps) throws IOException {
         Manifest.Origin origin = manifest.origin();
-        List<ErasureFile> files = readFiles(origin.startedAtMillis());
+        Map<Relation, List<ErasureFile>> filesByRelation = readFilesByRelation(origin);
         if (allowsGaps) {
             return;
         }
@@ -72,12 +91,32 @@ final class ErasureArchive {
             throw new IOException(this + " does not reach back to the backup, so erased users could return. If the"
                     + " backup is a copy, copy that directory from its original location too. Otherwise " + remedy);
         }
+        for (ErasureFile file : filesByRelation.getOrDefault(Relation.CONTESTED, List.of())) {
+            if (file.writtenAtMillis() >= origin.startedAtMillis()) {
+                throw new IOException("cluster " + Long.toHexString(file.clusterId()) + " was restored from this data"
+                        + " set without --new-data-set or --take-over and has erased users, but the cluster before it"
+                        + " has run again. If it was a test copy, pass --allow-missing-erasures, which omits its"
+                        + " erasures. If it was production, delete its .objection file in " + storage + "/" + claimsPath);
+            }
+        }
+        List<ErasureFile> files = filesByRelation.getOrDefault(Relation.APPLICABLE, List.of());
         for (Manifest.FileEntry file : manifest.files()) {
             if (LaterErasures.hasGap(files, origin, file.toInterval(), file.erasureSequence())) {
                 throw new IOException("some erasures of the IDs " + file.toInterval() + " never reached the backup"
                         + " location, so erased users could return. Restore a later backup, or " + remedy);
             }
         }
+    }
+
+    /** Returns the files that a restore of the backup with {@code origin} must consider, in no particular order. */
+    List<ErasureFile> readApplicableFiles(Manifest.Origin origin) throws IOException {
+        return readFilesByRelation(origin).getOrDefault(Relation.APPLICABLE, List.of());
+    }
+
+    private Map<Relation, List<ErasureFile>> readFilesByRelation(Manifest.Origin origin) throws IOException {
+        DataSetClaims claims = readClaims();
+        return readFiles(origin.startedAtMillis()).stream()
+                .collect(Collectors.groupingBy(file -> claims.getRelation(file.clusterId(), origin)));
     }
 
     /** Returns the files that may have erasures after a backup that began at {@code startMillis}, in no particular order. */
@@ -154,7 +193,11 @@ final class ErasureArchive {
     }
 
     private List<String> listNames() throws IOException {
-        return createExecutor().executeCall(() -> storage.listDirectory(path)).stream()
+        return listNames(path);
+    }
+
+    private List<String> listNames(String directory) throws IOException {
+        return createExecutor().executeCall(() -> storage.listDirectory(directory)).stream()
                 .map(Storage.Entry::name)
                 .toList();
     }

@@ -15,6 +15,7 @@ import java.nio.charset.StandardCharsets;
 import java.time.Instant;
 import java.time.format.DateTimeParseException;
 import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -39,6 +40,9 @@ public record Manifest(
      * Versions 1 to 3 have no catalog, no retention rules and no origin.
      */
     static final int FORMAT_VERSION = 4;
+
+    /** Release 0.4.0 writes none, and ignores it. It covers the other fields in their order, without white space. */
+    private static final String CHECKSUM_FIELD = "manifest_sha256";
 
     /**
      * What decides which erasures are later than the backup; see {@link LaterErasures}.
@@ -77,6 +81,8 @@ public record Manifest(
 
     static Manifest parse(byte[] json) throws IOException {
         JsonNode tree = Json.MAPPER.readTree(json);
+        JsonNode checksum = tree instanceof ObjectNode fields ? fields.remove(CHECKSUM_FIELD) : null;
+        boolean isDamaged = checksum != null && !checksum.asText().equals(computeChecksum(tree));
         int version = tree.path("format_version").asInt();
         if (version == 1) {
             ((ObjectNode) tree).put("id_type", IdType.INTEGER.getWireName());
@@ -94,6 +100,9 @@ public record Manifest(
                 .with(DeserializationFeature.FAIL_ON_MISSING_CREATOR_PROPERTIES)
                 .readValue(tree);
         manifest.checkTiling();
+        if (isDamaged) {
+            throw new IOException("the manifest is damaged: its " + CHECKSUM_FIELD + " differs from its content");
+        }
         if (manifest.catalog != null) {
             manifest.catalog.checkContent();
         }
@@ -118,7 +127,12 @@ public record Manifest(
     }
 
     byte[] toJson() throws IOException {
-        return Json.MAPPER.writerWithDefaultPrettyPrinter().writeValueAsBytes(this);
+        ObjectNode tree = Json.MAPPER.valueToTree(this);
+        return Json.MAPPER.writerWithDefaultPrettyPrinter().writeValueAsBytes(tree.put(CHECKSUM_FIELD, computeChecksum(tree)));
+    }
+
+    private static String computeChecksum(JsonNode tree) {
+        return HexFormat.of().formatHex(Checksums.createSha256().digest(tree.toString().getBytes(StandardCharsets.UTF_8)));
     }
 
     void checkTiling() throws IOException {
@@ -167,6 +181,7 @@ public record Manifest(
                 files.stream().mapToLong(FileEntry::byteCount).sum(),
                 counts.userCount(),
                 counts.pairCount(),
-                sumCounts(files).userCount() - counts.userCount());
+                sumCounts(files).userCount() - counts.userCount(),
+ Long.toHexString(origin.dataSetId), origin.clusterId == Origin.UNKNOWN_CLUSTER ? null : Long.toHexString(origin.clusterId));
     }
 }

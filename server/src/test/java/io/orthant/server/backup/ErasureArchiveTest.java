@@ -85,6 +85,21 @@ class ErasureArchiveTest {
     }
 
     @Test
+    void erasuresOfAContestedClusterRefuseTheRestoreOrAreOmitted() throws IOException {
+        archive.startRecord(0);
+        archive.writeClaim(new DataSetClaims.Entry(1, 6, 6, DataSetClaims.Kind.CLAIM));
+        archive.writeFile(createFile(6, 2 * DAY_MILLIS, 1, Erasure.Kind.DELETE, IdSet.of(1)));
+        Manifest manifest = createManifest(1, 0);
+        assertThat(archive.readApplicableFiles(manifest.origin())).hasSize(1);
+
+        archive.writeClaim(new DataSetClaims.Entry(1, 6, 3 * DAY_MILLIS, DataSetClaims.Kind.OBJECTION));
+
+        assertThatIOException().isThrownBy(() -> archive.verifyFiles(manifest, false)).withMessageContaining("test copy");
+        archive.verifyFiles(manifest, true);
+        assertThat(archive.readApplicableFiles(manifest.origin())).isEmpty();
+    }
+
+    @Test
     void sequencesDecideInTheBackupsClusterAndClocksInAnother() {
         List<ErasureFile> files = List.of(
                 createFile(CLUSTER_ID, 2 * DAY_MILLIS, 7, Erasure.Kind.DELETE, IdSet.of(1)),

@@ -13,7 +13,10 @@ import io.orthant.client.api.ImportFormat;
 import io.orthant.client.api.RetentionRule;
 import io.orthant.client.api.TagCount;
 import io.orthant.client.api.Update;
+import io.orthant.server.backup.BackupList;
+import io.orthant.server.backup.BackupSchedule;
 import io.orthant.server.backup.BackupSummary;
+import io.orthant.testkit.cluster.Waits;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -32,6 +35,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.roaringbitmap.RoaringBitmap;
 
 class BackupTest {
+    private static final Duration TIMEOUT = Duration.ofMinutes(1);
     private static final long[] SUPPRESSED_IDS = LongStream.concat(
                     LongStream.range(890_000, 899_999), LongStream.of(1L << 50))
             .toArray();
@@ -104,6 +108,43 @@ class BackupTest {
             assertThatThrownBy(() -> client.count("dropped")).hasMessageContaining("unknown_tag");
             assertThatThrownBy(() -> post(client, "restore", "first")).hasMessageContaining("needs an empty cluster");
         }
+    }
+
+    @Test
+    void restoreBesideItsRunningOriginalNeedsAChoice() throws IOException {
+        try (LocalCluster original = startCluster("original", 1);
+                OrthantClient originalClient = original.createClientBuilder().build();
+                LocalCluster successor = startCluster("successor", 1);
+                OrthantClient client = successor.createClientBuilder().build()) {
+            originalClient.update(List.of(Update.add("a", 1, 2, 3)));
+            setSchedule(originalClient);
+            Waits.waitUntil("the original has a backup", TIMEOUT, () -> !listBackups(client).isEmpty());
+            BackupSummary first = listBackups(client).getFirst();
+
+            assertThatThrownBy(() -> post(client, "restore", first.name())).hasMessageContaining("--new-data-set");
+            assertThat(client.count("ALL")).isZero();
+
+            client.post("/v1/admin/restore", Map.of("name", first.name(), "take_over", true), BackupSummary.class);
+            originalClient.post("/v1/admin/backup/schedule", Map.of(), Map.class);
+            setSchedule(client);
+            Waits.waitUntil("the successor's backup has replaced it", TIMEOUT, () -> listBackups(client).stream().noneMatch(first::equals));
+            BackupSummary second = listBackups(client).getFirst();
+            assertThat(second.dataSetId()).isEqualTo(first.dataSetId());
+            assertThat(second.clusterId()).isNotEqualTo(first.clusterId());
+
+            post(client, "backup/verify", second.name());
+            Files.move(directory.resolve("backups/_erasures"), directory.resolve("erasures"));
+            assertThatThrownBy(() -> post(client, "backup/verify", second.name()))
+                    .hasMessageContaining("does not reach back");
+        }
+    }
+
+    private static void setSchedule(OrthantClient client) {
+        client.post("/v1/admin/backup/schedule", Map.of("interval_seconds", BackupSchedule.MAX_SECONDS, "keep_count", 1), Map.class);
+    }
+
+    private static List<BackupSummary> listBackups(OrthantClient client) {
+        return client.post("/v1/admin/backup/list", Map.of(), BackupList.class).backups();
     }
 
     @Test

@@ -18,6 +18,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletionException;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -37,7 +38,7 @@ public final class BackupCommand implements Runnable {
     @Parameters(paramLabel = "NAME", arity = "0..1", description = "The backup's subdirectory, such as 2027-01-31.")
     private @Nullable String name;
 
-    @Option(names = "--verify", description = "Check the files of an existing backup instead of writing one.")
+    @Option(names = "--verify", description = "Check the files and erasures that a restore needs, instead of writing a backup.")
     private boolean verifiesOnly;
 
     @Mixin
@@ -64,14 +65,14 @@ public final class BackupCommand implements Runnable {
         BackupList list = sendRequest(listConnection, "/v1/admin/backup/list", Map.of(), BackupList.class);
         output.print(
                 list,
-                List.of("name", "created_at", "user_count", "pair_count", "byte_count"),
+                List.of("name", "created_at", "user_count", "pair_count", "byte_count", "data_set_id", "cluster_id"),
                 list.backups().stream()
                         .map(backup -> List.of(
                                 backup.name(),
                                 backup.createdAt(),
                                 backup.userCount(),
                                 backup.pairCount(),
-                                backup.byteCount()))
+                                backup.byteCount(), Objects.toString(backup.dataSetId(), ""), Objects.toString(backup.clusterId(), "")))
                         .toList());
         list.incomplete()
                 .forEach(backup -> System.err.println("Not complete: " + backup.name() + ": " + backup.detail()));

@@ -3,6 +3,7 @@ package io.orthant.cli.command.admin;
 import io.orthant.cli.command.support.ConnectionOptions;
 import io.orthant.server.backup.AbandonResult;
 import io.orthant.server.backup.BackupSummary;
+import java.util.HashMap;
 import java.util.Map;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
@@ -44,6 +45,11 @@ public final class RestoreCommand implements Runnable {
             description = "For a test copy: its erasures and its schedule never touch the backups of the original.")
     private boolean startsNewDataSet;
 
+    @Option(
+            names = "--take-over",
+            description = "For the cluster that replaces the original, even if that still runs or starts again.")
+    private boolean takesOver;
+
     @Mixin
     private ConnectionOptions connection = new ConnectionOptions();
 
@@ -52,11 +58,15 @@ public final class RestoreCommand implements Runnable {
         if (action.abandonsRestore) {
             abandonRestore();
         } else {
-            Map<String, Object> fields = Map.of(
+            Map<String, Object> fields = new HashMap<>(Map.of(
                     "name", action.name,
                     "skip_erasures", skipsErasures,
                     "allow_missing_erasures", allowsMissingErasures,
-                    "new_data_set", startsNewDataSet);
+                    "new_data_set", startsNewDataSet));
+            // Release 0.4.0 refuses the field.
+            if (takesOver) {
+                fields.put("take_over", true);
+            }
             BackupCommand.printSummary(
                     BackupCommand.sendFencedRequest(connection, "/v1/admin/restore", fields, BackupSummary.class),
                     "Restored and checked");

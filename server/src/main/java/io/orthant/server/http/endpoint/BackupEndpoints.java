@@ -19,6 +19,7 @@ public final class BackupEndpoints {
     private static final Field<Boolean> SKIP_ERASURES = Field.ofBoolean("skip_erasures");
     private static final Field<Boolean> ALLOW_MISSING_ERASURES = Field.ofBoolean("allow_missing_erasures");
     private static final Field<Boolean> NEW_DATA_SET = Field.ofBoolean("new_data_set");
+    private static final Field<Boolean> TAKE_OVER = Field.ofBoolean("take_over");
     private static final Field<Integer> INTERVAL_SECONDS =
             Field.ofPositiveInteger("interval_seconds", BackupSchedule.MAX_SECONDS);
     private static final Field<Integer> OFFSET_SECONDS =
@@ -48,7 +49,7 @@ public final class BackupEndpoints {
                         Fields.NAME,
                         SKIP_ERASURES,
                         ALLOW_MISSING_ERASURES,
-                        NEW_DATA_SET),
+                        NEW_DATA_SET, TAKE_OVER),
                 ClusterEndpoints.createFencedCommand(
                         _ -> backups.issueFencingToken(),
                         "restore/abandon",
@@ -69,7 +70,7 @@ public final class BackupEndpoints {
         return new RestoreOptions(
                 parameters.getOrDefault(SKIP_ERASURES, false),
                 parameters.getOrDefault(ALLOW_MISSING_ERASURES, false),
-                parameters.getOrDefault(NEW_DATA_SET, false));
+                parameters.getOrDefault(NEW_DATA_SET, false), parameters.getOrDefault(TAKE_OVER, false));
     }
 
     private static Endpoint createCommand(String name, Function<String, BackupSummary> operation) {
