@@ -1223,7 +1223,7 @@ paths:
             schema: { $ref: "#/components/schemas/CommonFields" }
       responses:
         "200":
-          description: The complete backups, oldest first, and the directories without a readable manifest.
+          description: The complete backups, oldest first, and the directories without a readable manifest or one of its files.
           content:
             application/json:
               schema:
@@ -1246,6 +1246,7 @@ paths:
                       interval_seconds: { type: integer }
                       offset_seconds: { type: integer }
                       keep_count: { type: integer }
+                      prune_from_seconds: { type: integer, description: Backups from before this Unix time stay. Absent once a request has had `keep_count`. }
         default: { $ref: "#/components/responses/Problem" }
 
   /v1/admin/backup/schedule:
@@ -1265,7 +1266,7 @@ paths:
                   properties:
                     interval_seconds: { type: integer, minimum: 1 }
                     offset_seconds: { type: integer, minimum: 1, description: The intervals start this long after midnight UTC. Absent is 0. }
-                    keep_count: { type: integer, minimum: 1, description: The newest scheduled backups that are kept. Absent is 7. }
+                    keep_count: { type: integer, minimum: 1, description: "The newest scheduled backups that are kept. If absent, a running schedule keeps its number, and a new one keeps 7 of its own and all earlier ones." }
       responses:
         "200": { $ref: "#/components/responses/FencedDone" }
         default: { $ref: "#/components/responses/Problem" }
@@ -1291,6 +1292,7 @@ paths:
                     skip_erasures: { type: boolean, description: Also restores the users who were erased after the backup. }
                     allow_missing_erasures: { type: boolean, description: Restores although the backup location lacks some erasures. }
                     new_data_set: { type: boolean, description: "This cluster's erasures and schedule never touch the backups of the original." }
+                    take_over: { type: boolean, description: "This cluster replaces the original. With neither this nor `new_data_set`, the restore is refused if the original runs." }
       responses:
         "200":
           description: Success.
@@ -2164,6 +2166,8 @@ components:
       properties:
         name: { type: string }
         created_at: { type: string, format: date-time }
+        data_set_id: { type: string, description: In hexadecimal. }
+        cluster_id: { type: string, description: "That of the cluster that wrote the backup, in hexadecimal. Absent for release 0.3.0 and earlier." }
         file_count: { $ref: "#/components/schemas/Size" }
         byte_count: { $ref: "#/components/schemas/Size" }
         user_count: { $ref: "#/components/schemas/Size" }

@@ -346,7 +346,9 @@ public final class BackupCoordinator {
     }
 
     private void verifyErasures(Manifest manifest, boolean allowsGaps) throws IOException {
-        new ErasureArchive(BackupDirectory.requireStorage(storage), manifest.origin().dataSetId())
+        new ErasureArchive(
+                        BackupDirectory.requireStorage(storage),
+                        manifest.origin().dataSetId())
                 .verifyFiles(manifest, allowsGaps);
     }
 

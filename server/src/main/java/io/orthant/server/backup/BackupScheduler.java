@@ -100,7 +100,9 @@ final class BackupScheduler {
     /** Returns null unless this node leads the first range, and no restore has closed it. Only the event loop may call it. */
     static @Nullable Long findLedDataSetId(LocalReplicas replicas) {
         LocalReplica replica = replicas.findReplica(RangeDescriptor.toRangeId(0));
-        return replica != null && replica.isLeader() && replica.getView().attributes().fence().isOpen()
+        return replica != null
+                        && replica.isLeader()
+                        && replica.getView().attributes().fence().isOpen()
                 ? replica.getView().attributes().erasures().getDataSetId()
                 : null;
     }
@@ -116,8 +118,7 @@ final class BackupScheduler {
         boolean isDue = loop.getNanoTime() - nextPassNanos >= 0
                 || periodStartMillis != lastPeriodStartMillis
                 || !Objects.equals(schedule, lastSchedule);
-        if (!isDue
-                || (schedule == null && storedId == ErasureLog.NO_DATA_SET)) {
+        if (!isDue || (schedule == null && storedId == ErasureLog.NO_DATA_SET)) {
             return;
         }
         isRunning = true;
@@ -155,9 +156,14 @@ final class BackupScheduler {
                 LOGGER.info("Wrote the scheduled backup {}", name);
                 inventory = BackupInventory.readInventory(location);
             }
-            Set<Long> prunableIds = new ErasureArchive(location, dataSetId).readClaims().selectPrunableIds(
-                    lineage, inventory.selectBackups(dataSetId).stream().mapToLong(item -> item.origin().clusterId()));
-            List<String> expiredNames = new ScheduledBackups(inventory, dataSetId, prunableIds, schedule, nowMillis).listExpiredNames();
+            Set<Long> prunableIds = new ErasureArchive(location, dataSetId)
+                    .readClaims()
+                    .selectPrunableIds(
+                            lineage,
+                            inventory.selectBackups(dataSetId).stream()
+                                    .mapToLong(item -> item.origin().clusterId()));
+            List<String> expiredNames =
+                    new ScheduledBackups(inventory, dataSetId, prunableIds, schedule, nowMillis).listExpiredNames();
             // A concurrent pass may have written a newer one, which this pass would not verify.
             if (!expiredNames.isEmpty() && !expiredNames.contains(name)) {
                 backupVerifier.accept(name);

@@ -18,4 +18,6 @@ public record BackupSummary(
         long byteCount,
         long userCount,
         long pairCount,
-        long erasedUserCount, @Nullable String dataSetId, @Nullable String clusterId) {}
+        long erasedUserCount,
+        @Nullable String dataSetId,
+        @Nullable String clusterId) {}

@@ -68,7 +68,9 @@ final class ClaimProtocol {
         DataSetClaims claims = archive.readClaims();
         Entry claim = claims.createClaim(listLineage(view), Kind.CLAIM);
         Entry previous = claims.findClaim(listLineage(view));
-        if (previous != null && previous.generation() + 1 == claim.generation() && claims.findObjection(previous) == null) {
+        if (previous != null
+                && previous.generation() + 1 == claim.generation()
+                && claims.findObjection(previous) == null) {
             claim = previous;
         } else if (!writeClaim(archive, claim)) {
             return;
@@ -145,8 +147,9 @@ final class ClaimProtocol {
             DataSetClaims claims = updateClaims(dataSetId);
             Entry own = claims.findClaim(listLineage(view));
             if (own != null && claims.findObjection(own) != null) {
-                warning = "The cluster from which this one was restored has run again, so this cluster's erasures do not"
-                        + " apply to its backups. Stop whichever is not production, and take a backup";
+                warning =
+                        "The cluster from which this one was restored has run again, so this cluster's erasures do not"
+                                + " apply to its backups. Stop whichever is not production, and take a backup";
             }
         } catch (IOException | RuntimeException e) {
             warning = "Cannot check the backup location for restores of this cluster's data set: "

@@ -141,7 +141,8 @@ record DataSetClaims(List<Entry> entries) {
                                 && findObjection(claim) == null)) {
             return Set.copyOf(lineage);
         }
-        Stream<Long> predecessorIds = Stream.concat(writerIds.boxed(), streamClaims().map(Entry::foundingId))
+        Stream<Long> predecessorIds = Stream.concat(
+                        writerIds.boxed(), streamClaims().map(Entry::foundingId))
                 .filter(id -> {
                     Entry claim = findClaim(List.of(id));
                     return claim == null || findObjection(claim) == null;

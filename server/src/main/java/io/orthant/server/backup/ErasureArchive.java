@@ -96,7 +96,8 @@ final class ErasureArchive {
                 throw new IOException("cluster " + Long.toHexString(file.clusterId()) + " was restored from this data"
                         + " set without --new-data-set or --take-over and has erased users, but the cluster before it"
                         + " has run again. If it was a test copy, pass --allow-missing-erasures, which omits its"
-                        + " erasures. If it was production, delete its .objection file in " + storage + "/" + claimsPath);
+                        + " erasures. If it was production, delete its .objection file in " + storage + "/"
+                        + claimsPath);
             }
         }
         List<ErasureFile> files = filesByRelation.getOrDefault(Relation.APPLICABLE, List.of());

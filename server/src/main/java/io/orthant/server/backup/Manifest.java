@@ -128,11 +128,14 @@ public record Manifest(
 
     byte[] toJson() throws IOException {
         ObjectNode tree = Json.MAPPER.valueToTree(this);
-        return Json.MAPPER.writerWithDefaultPrettyPrinter().writeValueAsBytes(tree.put(CHECKSUM_FIELD, computeChecksum(tree)));
+        return Json.MAPPER
+                .writerWithDefaultPrettyPrinter()
+                .writeValueAsBytes(tree.put(CHECKSUM_FIELD, computeChecksum(tree)));
     }
 
     private static String computeChecksum(JsonNode tree) {
-        return HexFormat.of().formatHex(Checksums.createSha256().digest(tree.toString().getBytes(StandardCharsets.UTF_8)));
+        return HexFormat.of()
+                .formatHex(Checksums.createSha256().digest(tree.toString().getBytes(StandardCharsets.UTF_8)));
     }
 
     void checkTiling() throws IOException {
@@ -182,6 +185,7 @@ public record Manifest(
                 counts.userCount(),
                 counts.pairCount(),
                 sumCounts(files).userCount() - counts.userCount(),
- Long.toHexString(origin.dataSetId), origin.clusterId == Origin.UNKNOWN_CLUSTER ? null : Long.toHexString(origin.clusterId));
+                Long.toHexString(origin.dataSetId),
+                origin.clusterId == Origin.UNKNOWN_CLUSTER ? null : Long.toHexString(origin.clusterId));
     }
 }

@@ -94,11 +94,14 @@ class DataSetClaimsTest {
     }
 
     private void restoreCluster(long clusterId, Kind kind) {
-        names.add(DataSetClaims.parseNames(names).createClaim(List.of(clusterId), kind).formatName());
+        names.add(DataSetClaims.parseNames(names)
+                .createClaim(List.of(clusterId), kind)
+                .formatName());
     }
 
     private Relation getRelation(long clusterId, long writerId, long backupMillis) {
-        return DataSetClaims.parseNames(names).getRelation(clusterId, new Manifest.Origin(FOUNDER, writerId, backupMillis));
+        return DataSetClaims.parseNames(names)
+                .getRelation(clusterId, new Manifest.Origin(FOUNDER, writerId, backupMillis));
     }
 
     private Set<Long> selectPrunableIds(long clusterId) {

@@ -94,7 +94,9 @@ class ErasureArchiveTest {
 
         archive.writeClaim(new DataSetClaims.Entry(1, 6, 3 * DAY_MILLIS, DataSetClaims.Kind.OBJECTION));
 
-        assertThatIOException().isThrownBy(() -> archive.verifyFiles(manifest, false)).withMessageContaining("test copy");
+        assertThatIOException()
+                .isThrownBy(() -> archive.verifyFiles(manifest, false))
+                .withMessageContaining("test copy");
         archive.verifyFiles(manifest, true);
         assertThat(archive.readApplicableFiles(manifest.origin())).isEmpty();
     }

@@ -118,7 +118,10 @@ class BackupTest {
                 OrthantClient client = successor.createClientBuilder().build()) {
             originalClient.update(List.of(Update.add("a", 1, 2, 3)));
             setSchedule(originalClient);
-            Waits.waitUntil("the original has a backup", TIMEOUT, () -> !listBackups(client).isEmpty());
+            Waits.waitUntil(
+                    "the original has a backup",
+                    TIMEOUT,
+                    () -> !listBackups(client).isEmpty());
             BackupSummary first = listBackups(client).getFirst();
 
             assertThatThrownBy(() -> post(client, "restore", first.name())).hasMessageContaining("--new-data-set");
@@ -127,7 +130,10 @@ class BackupTest {
             client.post("/v1/admin/restore", Map.of("name", first.name(), "take_over", true), BackupSummary.class);
             originalClient.post("/v1/admin/backup/schedule", Map.of(), Map.class);
             setSchedule(client);
-            Waits.waitUntil("the successor's backup has replaced it", TIMEOUT, () -> listBackups(client).stream().noneMatch(first::equals));
+            Waits.waitUntil(
+                    "the successor's backup has replaced it",
+                    TIMEOUT,
+                    () -> listBackups(client).stream().noneMatch(first::equals));
             BackupSummary second = listBackups(client).getFirst();
             assertThat(second.dataSetId()).isEqualTo(first.dataSetId());
             assertThat(second.clusterId()).isNotEqualTo(first.clusterId());
@@ -140,7 +146,10 @@ class BackupTest {
     }
 
     private static void setSchedule(OrthantClient client) {
-        client.post("/v1/admin/backup/schedule", Map.of("interval_seconds", BackupSchedule.MAX_SECONDS, "keep_count", 1), Map.class);
+        client.post(
+                "/v1/admin/backup/schedule",
+                Map.of("interval_seconds", BackupSchedule.MAX_SECONDS, "keep_count", 1),
+                Map.class);
     }
 
     private static List<BackupSummary> listBackups(OrthantClient client) {

@@ -38,7 +38,9 @@ public final class BackupCommand implements Runnable {
     @Parameters(paramLabel = "NAME", arity = "0..1", description = "The backup's subdirectory, such as 2027-01-31.")
     private @Nullable String name;
 
-    @Option(names = "--verify", description = "Check the files and erasures that a restore needs, instead of writing a backup.")
+    @Option(
+            names = "--verify",
+            description = "Check the files and erasures that a restore needs, instead of writing a backup.")
     private boolean verifiesOnly;
 
     @Mixin
@@ -72,7 +74,9 @@ public final class BackupCommand implements Runnable {
                                 backup.createdAt(),
                                 backup.userCount(),
                                 backup.pairCount(),
-                                backup.byteCount(), Objects.toString(backup.dataSetId(), ""), Objects.toString(backup.clusterId(), "")))
+                                backup.byteCount(),
+                                Objects.toString(backup.dataSetId(), ""),
+                                Objects.toString(backup.clusterId(), "")))
                         .toList());
         list.incomplete()
                 .forEach(backup -> System.err.println("Not complete: " + backup.name() + ": " + backup.detail()));

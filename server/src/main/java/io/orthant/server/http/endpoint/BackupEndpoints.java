@@ -49,7 +49,8 @@ public final class BackupEndpoints {
                         Fields.NAME,
                         SKIP_ERASURES,
                         ALLOW_MISSING_ERASURES,
-                        NEW_DATA_SET, TAKE_OVER),
+                        NEW_DATA_SET,
+                        TAKE_OVER),
                 ClusterEndpoints.createFencedCommand(
                         _ -> backups.issueFencingToken(),
                         "restore/abandon",
@@ -70,7 +71,8 @@ public final class BackupEndpoints {
         return new RestoreOptions(
                 parameters.getOrDefault(SKIP_ERASURES, false),
                 parameters.getOrDefault(ALLOW_MISSING_ERASURES, false),
-                parameters.getOrDefault(NEW_DATA_SET, false), parameters.getOrDefault(TAKE_OVER, false));
+                parameters.getOrDefault(NEW_DATA_SET, false),
+                parameters.getOrDefault(TAKE_OVER, false));
     }
 
     private static Endpoint createCommand(String name, Function<String, BackupSummary> operation) {
