@@ -17,6 +17,7 @@ import io.orthant.client.api.ImportResponse;
 import io.orthant.client.api.ReplacedPrefix;
 import io.orthant.client.api.TableColumns;
 import io.orthant.client.api.UserMatches;
+import io.orthant.server.coordinator.tags.TagReplacement;
 import io.orthant.server.ingest.Importer;
 import java.io.BufferedInputStream;
 import java.io.ByteArrayOutputStream;
@@ -101,6 +102,9 @@ public final class BulkImport {
     /** Unless null, the one request of profiles or events becomes the whole content of this prefix. */
     private volatile @Nullable ReplacedPrefix wholePrefix;
 
+    /** Whether a failed request may have taken effect. */
+    private volatile boolean mayHaveEffect;
+
     /** Whether {@link InputCheck} has read all sources. */
     private volatile boolean isChecked;
 
@@ -119,14 +123,14 @@ public final class BulkImport {
         importPaths(paths, isInOrder, null);
     }
 
-    /** Like the other. Unless {@code incrementDirectory} is null, sums are increments, whose ID is kept there until the import succeeds. */
-    public void importPaths(List<Path> paths, boolean isInOrder, @Nullable Path incrementDirectory)
+    /** Like the other. Unless {@code increments} is null, sums are increments, whose ID is kept there until the import succeeds. */
+    public void importPaths(List<Path> paths, boolean isInOrder, PendingIncrement.@Nullable Store increments)
             throws IOException, InterruptedException {
         try (SourceList list = new SourceList(settings, warnings)) {
             findSources(list, paths);
             List<List<Source>> sets = isInOrder ? list.getSourcesByArgument() : List.of(sources);
             if (!settings.columns().rules().isEmpty()) {
-                importRows(isInOrder, incrementDirectory);
+                importRows(isInOrder, increments);
                 return;
             }
             boolean isOneReplace = isOneReplace();
@@ -149,10 +153,9 @@ public final class BulkImport {
     }
 
     /** Profiles and events are one request, since a user's last row decides, or all of its rows are summed. */
-    private void importRows(boolean isInOrder, @Nullable Path incrementDirectory)
+    private void importRows(boolean isInOrder, PendingIncrement.@Nullable Store increments)
             throws IOException, InterruptedException {
         TableColumns columns = settings.columns();
-        boolean isRepeatable = sources.stream().allMatch(Source::isRepeatable);
         // A node writes a replace or sums only after the whole input.
         if (!settings.replaces() && !columns.rules().hasSums() && needsCheck(false)) {
             new InputCheck(settings, client.getIdType(), 0)
@@ -164,21 +167,32 @@ public final class BulkImport {
             new InputCheck(settings, client.getIdType(), Runtime.getRuntime().maxMemory() / 4)
                     .checkArgumentOrder(sources);
         }
-        PendingIncrement increment = incrementDirectory == null
-                ? null
-                : PendingIncrement.open(incrementDirectory, client.getClusterId(), columns, sources, warnings);
-        if (increment != null) {
-            settings =
-                    settings.withColumns(columns.withRules(columns.rules().withIncrementId(increment.incrementId())));
+        if (increments == null) {
+            sendRows();
+            return;
         }
+        PendingIncrement increment =
+                PendingIncrement.open(increments, client.getClusterId(), columns, sources, warnings);
+        settings = settings.withColumns(columns.withRules(columns.rules().withIncrementId(increment.getIncrementId())));
+        try {
+            sendRows();
+        } catch (RuntimeException e) {
+            if (!mayHaveEffect) {
+                increment.cancelImport();
+            }
+            throw e;
+        }
+        increment.finishImport();
+    }
+
+    private void sendRows() throws InterruptedException {
+        boolean isRepeatable = sources.stream().allMatch(Source::isRepeatable);
         if (sources.size() == 1) {
-            Source source = columns.rules().hasSums() ? sources.getFirst() : verifySource(sources.getFirst());
+            Source source =
+                    settings.columns().rules().hasSums() ? sources.getFirst() : verifySource(sources.getFirst());
             sendWithRetries(source.location(), isRepeatable, () -> uploadSource(source, new Bundle()));
         } else {
             sendWithRetries(sources.size() + " files", isRepeatable, this::uploadParts);
-        }
-        if (increment != null) {
-            increment.finishImport();
         }
     }
 
@@ -459,6 +473,16 @@ public final class BulkImport {
                                 + correctEffect(Source.describeReadError(cause), mayHaveApplied),
                         e);
             } catch (OrthantException e) {
+                if (!e.getDetail().endsWith(NO_EFFECT)) {
+                    mayHaveEffect = true;
+                }
+                if (mayHaveApplied && e.getDetail().contains(TagReplacement.NOT_EMPTY_CLAUSE)) {
+                    throw new OrthantException(
+                            ErrorCode.TRANSPORT,
+                            location + ": an attempt got no answer, and the tags now have members, which it may have"
+                                    + " loaded; if the input has all rows of its tags, repeat the command with --replace",
+                            e);
+                }
                 if (!e.getCode().isRetryable() || !isRepeatable || attempt == MAX_ATTEMPTS) {
                     String detail = correctEffect(e.getDetail(), mayHaveApplied);
                     OrthantException failure =

@@ -118,6 +118,21 @@ final class BatchSender {
                         loop.getNanoTime() + options.write().timeout().toNanos())));
     }
 
+    /** Runs a write that imports nothing, with the retries of a batch, and returns its result. */
+    long awaitWrite(UpdateBatch updates, BatchWriter writer) {
+        ImportBatch batch = new ImportBatch(updates, 0, true, false, "");
+        try {
+            return batchAwaiter.applyAsLong(submitBatch(
+                    batch,
+                    writer,
+                    0,
+                    0,
+                    loop.getNanoTime() + options.write().timeout().toNanos()));
+        } catch (CompletionException e) {
+            throw OrthantException.from(e);
+        }
+    }
+
     /** Waits until every batch is durable, and returns the number of pairs in all of them. */
     long awaitBatches() {
         while (!pendingBatches.isEmpty()) {

@@ -1,35 +1,26 @@
 package io.orthant.server.ingest;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
-import io.orthant.bitmap.Decimals;
-import io.orthant.bitmap.expression.TagNames;
 import io.orthant.bitmap.expression.TagSet;
-import io.orthant.bitmap.ids.IdSets;
 import io.orthant.bitmap.ids.UpdateBatch;
 import io.orthant.bitmap.ids.UpdateBatch.Kind;
 import io.orthant.client.ErrorCode;
 import io.orthant.client.OrthantException;
-import io.orthant.server.codec.Checksums;
 import io.orthant.server.coordinator.write.protocol.WriteOptions;
 import io.orthant.server.ingest.batch.ImportBatch;
 import io.orthant.server.ingest.batch.ImportOptions;
 import io.orthant.server.ingest.batch.InvalidImportException;
 import io.orthant.server.ingest.format.ImportTargets;
+import io.orthant.server.placement.cluster.Release;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.Executor;
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Loads rows whose tags come from a template, if they are summed or replace those tags. It reads the whole input before it writes, since
@@ -68,8 +59,6 @@ final class EventLoader implements ImportBatch.Sink, Closeable {
     /** Empty unless the replace names its targets, which increments and a replace of a prefix do not. */
     private final Map<String, Part> partsByTag = new HashMap<>();
 
-    private final AtomicLong overflowCount = new AtomicLong();
-    private final AtomicReference<@Nullable String> firstOverflow = new AtomicReference<>();
     private long tagHeapBytes;
 
     EventLoader(
@@ -202,46 +191,18 @@ final class EventLoader implements ImportBatch.Sink, Closeable {
                         : WriteOptions.withTimeout(options.write().timeout()));
     }
 
-    /** Each batch has a producer of its own, so a repetition skips exactly the parts that the ranges have applied. */
     private long sendIncrements(String incrementId) throws IOException {
-        String producerPrefix = "increment-"
-                + HexFormat.of().formatHex(Checksums.createSha256().digest(incrementId.getBytes(UTF_8)), 0, 16) + "-";
-        BatchSender.BatchWriter writer = (updates, batchIndex) -> {
-            WriteOptions write = new WriteOptions(
-                    producerPrefix + batchIndex,
-                    0,
-                    options.write().timeout(),
-                    options.write().trace());
-            return context.writes()
-                    .updateValues(updates, options.scope().qualifyProducer(write))
-                    .thenApply(reply -> {
-                        reply.overflows().forEach(this::recordOverflows);
-                        return reply.result();
-                    });
-        };
-        parts.getFirst().sums.drainBatches(batch -> sender.sendBatch(batch, writer), false);
-        long pairCount = sender.finishImport();
-        if (overflowCount.get() > 0) {
-            sender.recordCommitStart();
-            throw new OrthantException(
-                    ErrorCode.INVALID_REQUEST,
-                    overflowCount + " increments would overflow and are not applied, among them " + firstOverflow
-                            + "; all others are applied");
+        IncrementSender increments = new IncrementSender(context.writes(), options, sender, incrementId);
+        BatchSpool sums = parts.getFirst().sums;
+        if (context.featureVersion().getAsInt() < Release.SECOND_FEATURE_VERSION) {
+            return increments.sendLegacyBatches(sums);
         }
-        return pairCount;
-    }
-
-    private void recordOverflows(UpdateBatch overflows) {
-        overflowCount.addAndGet(overflows.getPairCount());
-        UpdateBatch.Cursor update = overflows.openCursor();
-        if (update.next()) {
-            String userId = options.idScheme()
-                    .formatIds(IdSets.collect(update.getIds()))
-                    .getFirst();
-            firstOverflow.compareAndSet(
-                    null,
-                    Decimals.format(update.getValue(0)) + " for the user " + TagNames.describe(userId) + " of the tag "
-                            + TagNames.describe(update.getTag()));
+        try (BatchSpool batches = spoolFactory.get()) {
+            summer.drainCanonicalSums(sums, batch -> {
+                increments.inspectBatch(batch.updates());
+                batches.acceptBatch(batch);
+            });
+            return increments.sendBatches(batches, summer.hasCanonicalCuts());
         }
     }
 

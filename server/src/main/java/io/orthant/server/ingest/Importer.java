@@ -37,6 +37,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.IntSupplier;
 import java.util.zip.ZipException;
 import org.jspecify.annotations.Nullable;
 
@@ -59,11 +60,15 @@ public final class Importer {
 
     /** Deletes the temporary files that a crash left behind. */
     public Importer(
-            Environment environment, WriteCoordinator writes, TagCoordinator tagOperations, ClusterAdmin admin) {
+            Environment environment,
+            WriteCoordinator writes,
+            TagCoordinator tagOperations,
+            ClusterAdmin admin,
+            IntSupplier featureVersion) {
         this.environment = environment;
         this.writes = writes;
         this.admin = admin;
-        replaceContext = new TagReplacer.Context(writes, tagOperations, admin, environment.heapBytes());
+        replaceContext = new TagReplacer.Context(writes, tagOperations, admin, featureVersion, environment.heapBytes());
         admission = new ImportAdmission(environment);
         try {
             for (String name : environment.disk().listFiles(BatchSpool.FILE_PREFIX)) {

@@ -68,6 +68,8 @@ final class PairSummer implements ImportBatch.Sink, Closeable {
     private final int ignoredBitCount;
 
     private final List<Partition> partitions = new ArrayList<>();
+    private long sumCount;
+    private long batchCount;
 
     PairSummer(Supplier<BatchSpool> spoolFactory, Executor executor) {
         this(spoolFactory, executor, 0, MAX_PARTITION_COUNT, IdInterval.CHUNK_BITS);
@@ -121,16 +123,43 @@ final class PairSummer implements ImportBatch.Sink, Closeable {
      * @throws IllegalArgumentException if a sum is out of range
      */
     void drainSums(Kind kind, ImportBatch.Sink sink) throws IOException {
-        Sums sums = new Sums(kind, sink);
+        Sums sums = new Sums(kind, batch -> {
+            sumCount += batch.updates().getPairCount();
+            batchCount++;
+            sink.acceptBatch(batch);
+        });
         drainPartitions(sums);
         sums.startSum();
         sums.passSums(0);
     }
 
+    /**
+     * Returns whether the batches of {@link #drainSums} depend only on the sums. They are cut by the number of pairs before the summing,
+     * which otherwise depends on the order of the rows.
+     */
+    boolean hasCanonicalCuts() {
+        return batchCount <= 1 || sumCount == countPairs();
+    }
+
+    /** Passes on {@code sums}, the increments from {@link #drainSums}, in batches that depend only on the sums. */
+    void drainCanonicalSums(BatchSpool sums, ImportBatch.Sink sink) throws IOException {
+        if (hasCanonicalCuts()) {
+            sums.drainBatches(sink, false);
+            return;
+        }
+        try (PairSummer summer = new PairSummer(spoolFactory, executor)) {
+            sums.drainBatches(summer, false);
+            summer.drainSums(Kind.INCREMENT, sink);
+        }
+    }
+
+    private long countPairs() {
+        return partitions.stream().mapToLong(partition -> partition.pairCount).sum();
+    }
+
     private void drainPartitions(Sums sums) throws IOException {
         partitions.forEach(Partition::finishPiece);
-        long totalPairCount =
-                partitions.stream().mapToLong(partition -> partition.pairCount).sum();
+        long totalPairCount = countPairs();
         for (Partition partition : partitions) {
             if (partition.pairCount <= MAX_PAIR_COUNT || depth == MAX_DEPTH) {
                 sums.addPartition(partition);

@@ -14,12 +14,18 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Stages the batches of an import as the new members of a set of tags. Closing it before the end of the input discards them. */
 final class TagReplacer implements ImportBatch.Sink, AutoCloseable {
     /** The node's services and limits, which all replacements share. */
-    record Context(WriteCoordinator writes, TagCoordinator tagOperations, ClusterAdmin admin, long heapBytes) {}
+    record Context(
+            WriteCoordinator writes,
+            TagCoordinator tagOperations,
+            ClusterAdmin admin,
+            IntSupplier featureVersion,
+            long heapBytes) {}
 
     /** A range is split when it holds this many samples. */
     private static final int MAX_RANGE_SAMPLE_COUNT = 64;

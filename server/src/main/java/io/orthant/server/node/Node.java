@@ -249,7 +249,12 @@ public final class Node implements AutoCloseable {
         var _ = core.getRecovery()
                 .getRestartRequest()
                 .thenRun(() -> ThreadPriority.startBlockingTask(() -> reopen(options)));
-        Importer importer = new Importer(environment, core.getWrites(), core.getTagOperations(), core.getAdmin());
+        Importer importer = new Importer(
+                environment,
+                core.getWrites(),
+                core.getTagOperations(),
+                core.getAdmin(),
+                core.getView()::getFeatureVersion);
         transport.listen(addresses.nodeBind());
         Executor afterWarmUp = task -> {
             var _ = warmUp.thenRun(() -> loop.execute(task));

@@ -11,11 +11,17 @@ import io.orthant.server.node.WireFormat;
 import io.orthant.server.runtime.Disk;
 import io.orthant.server.simulated.Simulation;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -24,11 +30,7 @@ class PairSummerTest {
     @ParameterizedTest
     @CsvSource({"1, 65536", "1, 131072", "7, 1000000"})
     void givesEachPairOnceWithItsSumInBoundedBatches(int tagCount, int userCount) throws IOException {
-        Disk disk = new Simulation(1, WireFormat.CODEC)
-                .addMachine("n1")
-                .startProcess()
-                .getEnvironment()
-                .disk();
+        Disk disk = createDisk();
         AtomicLong fileNumber = new AtomicLong();
         SplittableRandom random = new SplittableRandom(1);
         Map<String, Long> expected = new HashMap<>();
@@ -59,5 +61,43 @@ class PairSummerTest {
         }
 
         assertThat(actual.equals(expected)).isTrue();
+    }
+
+    @Test
+    void canonicalBatchesDoNotDependOnHowTheInputRepeatsItsPairs() throws IOException {
+        List<Integer> hashes = hashCanonicalBatches(1);
+
+        assertThat(hashes).hasSizeGreaterThan(1).isEqualTo(hashCanonicalBatches(3));
+    }
+
+    /** Gives each user the sum 6, in {@code summandCount} batches. */
+    private static List<Integer> hashCanonicalBatches(int summandCount) throws IOException {
+        Disk disk = createDisk();
+        AtomicLong fileNumber = new AtomicLong();
+        Supplier<BatchSpool> spools = () -> new BatchSpool(disk, fileNumber.incrementAndGet(), 64 << 10);
+        long[] userIds = LongStream.range(0, 150_000).map(index -> index * 101).toArray();
+        long[] values = LongStream.of(userIds).map(_ -> 6 / summandCount).toArray();
+        UpdateBatch.Builder builder = new UpdateBatch.Builder();
+        UpdateBatch updates = builder.appendValues(Kind.INCREMENT, "day", IdValues.ofIntegers(userIds, values, true))
+                .build();
+        List<Integer> hashes = new ArrayList<>();
+        try (PairSummer summer = new PairSummer(spools, ForkJoinPool.commonPool());
+                BatchSpool sums = spools.get()) {
+            for (int index = 0; index < summandCount; index++) {
+                summer.acceptBatch(new ImportBatch(updates, userIds.length, true, false, ""));
+            }
+            summer.drainSums(Kind.INCREMENT, sums);
+            summer.drainCanonicalSums(
+                    sums, batch -> hashes.add(Arrays.hashCode(batch.updates().getBytes())));
+        }
+        return hashes;
+    }
+
+    private static Disk createDisk() {
+        return new Simulation(1, WireFormat.CODEC)
+                .addMachine("n1")
+                .startProcess()
+                .getEnvironment()
+                .disk();
     }
 }

@@ -20,6 +20,7 @@ import io.orthant.testkit.cluster.TestCluster;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -136,31 +137,31 @@ class ReplacePrefixTest {
     }
 
     @Test
-    void repetitionSkipsOnlyThePartsThatItsInputHasCommitted() throws Exception {
+    void repetitionReplacesThePartsThatAnotherCommandHasChanged() throws Exception {
         Assumptions.assumeTrue(idType == IdType.INTEGER);
         assertThatThrownBy(() -> runReplace(1, 2)).hasMessage("interrupted");
         assertThat(readCounts("resume:")).hasSize(4_000);
-        assertThat(runReplace(1, 3)).as("parts after an interruption").isEqualTo(1);
+        client.importData(
+                ImportParameters.ofPrefix(ImportFormat.CSV, new ReplacedPrefix("resume:"), false, false),
+                IntStream.range(0, TAG_COUNT)
+                        .mapToObj(index -> "2,resume:" + index + "\n")
+                        .collect(Collectors.joining("", "user_id,tag\n", ""))
+                        .getBytes(StandardCharsets.UTF_8));
+
+        runReplace(1, 3);
+
+        assertThat(client.count("ANY(resume:*)")).isEqualTo(1);
         assertThat(readCounts("resume:")).hasSize(TAG_COUNT);
-        assertThat(runReplace(1, 3)).as("parts after a success").isEqualTo(3);
-
-        assertThatThrownBy(() -> runReplace(1, 2)).hasMessage("interrupted");
-        assertThatThrownBy(() -> runReplace(2, 1)).hasMessage("interrupted");
-        assertThat(runReplace(1, 3)).as("parts after another input").isEqualTo(3);
-
-        assertThatThrownBy(() -> runReplace(1, 2)).hasMessage("interrupted");
-        client.dropPrefix("resume:");
-        assertThat(runReplace(1, 3)).as("parts after a drop").isEqualTo(3);
     }
 
-    /** Gives each tag the one member {@code userId}, and fails after {@code maxPartCount} parts. Returns the uploaded parts. */
-    private static int runReplace(long userId, int maxPartCount) throws IOException, InterruptedException {
+    /** Gives each tag the one member {@code userId}, and fails after {@code maxPartCount} parts. */
+    private static void runReplace(long userId, int maxPartCount) throws IOException, InterruptedException {
         UpdateBatch.Builder batch = new UpdateBatch.Builder();
         IntStream.range(0, TAG_COUNT)
                 .forEach(index -> batch.append(UpdateBatch.Kind.ADD, "resume:" + index, IdSet.of(userId)));
         ImportSettings settings = new ImportSettings(null, null, "", TableColumns.DEFAULT, false, false, 1);
         AtomicInteger partCount = new AtomicInteger();
-        try (PrefixReplace replace = new PrefixReplace(client, settings, "resume:", directory, _ -> {})) {
+        try (PrefixReplace replace = new PrefixReplace(client, settings, "resume:")) {
             replace.addBatch("input", batch.build());
             replace.replaceParts((_, parameters, opener) -> {
                 if (partCount.incrementAndGet() > maxPartCount) {
@@ -175,7 +176,6 @@ class ReplacePrefixTest {
             assertThat(replace.getProgress())
                     .isEqualTo(new PrefixReplace.Progress(TAG_COUNT, TAG_COUNT, TAG_COUNT, TAG_COUNT));
         }
-        return partCount.get();
     }
 
     private static void assertRefusal(String expectedError, String... contents) throws IOException {

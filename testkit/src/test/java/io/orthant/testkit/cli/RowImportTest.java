@@ -18,6 +18,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.ZoneId;
 import java.util.List;
+import java.util.function.IntUnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -200,6 +201,45 @@ class RowImportTest {
                 .contains("continuing the unfinished");
 
         assertThat(client.count("total == 3")).isEqualTo(1);
+    }
+
+    @Test
+    void incrementIdRefusesOtherSumsAndAppliesReorderedRowsOnce() {
+        int userCount = 100_000;
+        RowRules rules = RowRules.ofEvents("reordered:{page}", null, true).withIncrementId("late.csv");
+        TableColumns columns = TableColumns.DEFAULT.withRules(rules);
+        for (IntUnaryOperator userOfRow : List.<IntUnaryOperator>of(row -> row / 3, row -> row % userCount)) {
+            importTable(
+                    columns,
+                    false,
+                    IntStream.range(0, 3 * userCount)
+                            .mapToObj(row -> (100_000 + 7 * userOfRow.applyAsInt(row)) + ",start-page\n")
+                            .collect(Collectors.joining("", "user_id,page\n", "")));
+        }
+        String table = "user_id,page\n100000,start-page\n";
+
+        assertThatThrownBy(() -> importTable(columns, false, table))
+                .hasMessageContainingAll("was used for other sums", "nothing was imported");
+        importTable(
+                columns.withRules(
+                        RowRules.ofEvents("measure:{page}", null, true).withIncrementId("late.csv")),
+                false,
+                table);
+
+        assertThat(client.count("SUM(reordered:*) == 3")).isEqualTo(userCount);
+        assertThat(client.count("SUM(measure:*) == 1")).isEqualTo(1);
+    }
+
+    @Test
+    void incrementAcceptsTheCorrectionOfAnInvalidFile() throws IOException {
+        String command = "$ORTHANT import --tag-template corrected --sum amount --increment corrected.csv";
+        Files.writeString(directory.resolve("corrected.csv"), "user_id,amount\n1,five\n");
+        shell.runScript("! " + command);
+
+        Files.writeString(directory.resolve("corrected.csv"), "user_id,amount\n1,5\n");
+        shell.runScript(command);
+
+        assertThat(client.count("corrected == 5")).isEqualTo(1);
     }
 
     @Test

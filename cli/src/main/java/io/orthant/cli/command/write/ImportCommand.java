@@ -5,6 +5,7 @@ import io.orthant.cli.command.support.ConnectionOptions;
 import io.orthant.cli.command.support.Terminal;
 import io.orthant.cli.importing.AttributeCheck;
 import io.orthant.cli.importing.BulkImport;
+import io.orthant.cli.importing.PendingIncrement;
 import io.orthant.cli.importing.prefix.PrefixReplace;
 import io.orthant.cli.importing.source.ImportSettings;
 import io.orthant.cli.importing.source.ObjectDownloads;
@@ -89,8 +90,7 @@ public final class ImportCommand implements Callable<Integer> {
     @Option(
             names = "--replace-prefix",
             paramLabel = "PREFIX",
-            description =
-                    "Make the input the whole content of the tags with this prefix, each tag atomically. Repeat the command to continue it.")
+            description = "Make the input the whole content of the tags with this prefix, each tag atomically.")
     private @Nullable String replacedPrefix;
 
     @Option(
@@ -171,9 +171,8 @@ public final class ImportCommand implements Callable<Integer> {
         Consumer<String> warnings =
                 warning -> System.err.println(lineStart + "orthant: warning: " + downloads.restoreUrls(warning));
         try (OrthantClient client = connection.connect();
-                PrefixReplace replace = prefix == null || replacesInOneRequest
-                        ? null
-                        : new PrefixReplace(client, settings, prefix, getProgressDirectory(), warnings)) {
+                PrefixReplace replace =
+                        prefix == null || replacesInOneRequest ? null : new PrefixReplace(client, settings, prefix)) {
             if (lacksMode) {
                 AttributeCheck.checkPlainAdd(client, columns);
             }
@@ -193,7 +192,9 @@ public final class ImportCommand implements Callable<Integer> {
                     bulkImport.replacePrefixWithRows(paths, new ReplacedPrefix(prefix));
                 } else if (replace == null) {
                     bulkImport.importPaths(
-                            paths, isInOrder, increments && incrementId == null ? getProgressDirectory() : null);
+                            paths,
+                            isInOrder,
+                            increments && incrementId == null ? createIncrementStore(downloads) : null);
                 } else {
                     bulkImport.replacePrefix(paths, replace);
                 }
@@ -203,7 +204,7 @@ public final class ImportCommand implements Callable<Integer> {
                     System.err.println(lineStart + "Stopped at " + progress.get()
                             + (replace == null
                                     ? ". Repeating the import" + (lacksMode ? " with --append" : "") + " is safe."
-                                    : ". Repeat the command to continue."));
+                                    : ". Repeat the command."));
                 }
                 throw e;
             } finally {
@@ -249,6 +250,13 @@ public final class ImportCommand implements Callable<Integer> {
             System.err.println(label + ": "
                     + String.join(", ", names.stream().map(TagNames::describe).toList()));
         }
+    }
+
+    private static PendingIncrement.Store createIncrementStore(ObjectDownloads downloads) {
+        return new PendingIncrement.Store(
+                getProgressDirectory(),
+                source -> downloads.restoreUrls(
+                        Path.of(source.location()).toAbsolutePath().normalize().toString()));
     }
 
     private static Path getProgressDirectory() {

@@ -4,7 +4,6 @@ import io.orthant.bitmap.expression.TagNames;
 import io.orthant.bitmap.ids.IdSet;
 import io.orthant.bitmap.ids.IdSets;
 import io.orthant.bitmap.ids.UpdateBatch;
-import io.orthant.server.codec.Checksums;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -17,7 +16,6 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentLinkedDeque;
-import java.util.concurrent.atomic.AtomicLong;
 
 /** Sorts batches of additions by tag into the runs of a {@link SpoolFile}. Several threads may add batches at once. */
 final class PairSorter {
@@ -55,7 +53,6 @@ final class PairSorter {
     private final Deque<RunBuffer> idleBuffers = new ConcurrentLinkedDeque<>();
 
     private final NavigableMap<String, Size> sizesByTag = new TreeMap<>(TagNames.ORDER);
-    private final AtomicLong checksum = new AtomicLong();
 
     /** @param heapBytes for all threads together */
     PairSorter(SpoolFile file, long heapBytes, int threadCount) {
@@ -66,8 +63,6 @@ final class PairSorter {
     }
 
     void addBatch(UpdateBatch batch) throws IOException {
-        checksum.addAndGet(ByteBuffer.wrap(Checksums.createSha256().digest(batch.getBytes()))
-                .getLong());
         RunBuffer idle = idleBuffers.pollFirst();
         RunBuffer run = idle == null ? new RunBuffer() : idle;
         ByteBuffer length = ByteBuffer.allocate(Integer.BYTES);
@@ -104,11 +99,6 @@ final class PairSorter {
         }
         idleBuffers.clear();
         return sizesByTag;
-    }
-
-    /** Returns a hash of all batches that does not depend on their order. */
-    long getChecksum() {
-        return checksum.get();
     }
 
     private void writeRun(RunBuffer run) throws IOException {

@@ -17,17 +17,13 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
-import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Queue;
-import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutionException;
@@ -36,13 +32,12 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Makes an input the whole content of a prefix. It first sorts the input by tag into a temporary file, so nothing changes unless all of the
  * input is valid. Then it cuts the prefix into <em>parts</em>, which are adjacent intervals of names, and replaces each with one request.
- * A node thus holds a second copy only of the parts in flight, and a failure repeats only those.
+ * A node thus holds a second copy only of the parts in flight, and a failed request repeats only its part.
  */
 public final class PrefixReplace implements Closeable {
     /** A part holds its locks for about a second. It is larger only if one tag is, or if there would be over {@link #MAX_PART_COUNT}. */
@@ -69,7 +64,7 @@ public final class PrefixReplace implements Closeable {
         InputStream openBody() throws IOException;
     }
 
-    /** The parts that have switched, also in an interrupted command. The totals are 0 while the input is being read. */
+    /** The parts that have switched. The totals are 0 while the input is being read. */
     public record Progress(int tagCount, int totalTagCount, long pairCount, long totalPairCount) {}
 
     private record Part(ReplacedPrefix bounds, TagInterval tags, int tagCount, long pairCount) {}
@@ -81,26 +76,16 @@ public final class PrefixReplace implements Closeable {
     private final OrthantClient client;
     private final ImportSettings settings;
     private final String prefix;
-    private final Path progressDirectory;
-    private final Consumer<String> warnings;
     private final SpoolFile file = new SpoolFile();
     private final PairSorter sorter;
     private final AtomicInteger tagCount = new AtomicInteger();
     private final AtomicLong pairCount = new AtomicLong();
     private volatile List<Part> parts = List.of();
 
-    public PrefixReplace(
-            OrthantClient client,
-            ImportSettings settings,
-            String prefix,
-            Path progressDirectory,
-            Consumer<String> warnings)
-            throws IOException {
+    public PrefixReplace(OrthantClient client, ImportSettings settings, String prefix) throws IOException {
         this.client = client;
         this.settings = settings;
         this.prefix = prefix;
-        this.progressDirectory = progressDirectory;
-        this.warnings = warnings;
         sorter = new PairSorter(file, Runtime.getRuntime().maxMemory() / 2, settings.parallelism());
     }
 
@@ -145,23 +130,18 @@ public final class PrefixReplace implements Closeable {
                     + " to empty the tags of the prefix, pass --allow-empty");
         }
         parts = planned;
-        long[] currentCounts = settings.allowsEmpty() || settings.allowsShrink() ? null : countCurrentPairs();
-        if (currentCounts != null) {
-            checkShrinkage(currentCounts);
+        if (!settings.allowsEmpty() && !settings.allowsShrink()) {
+            checkShrinkage();
         }
-        ProgressFile progress = new ProgressFile(progressDirectory, client.getClusterId(), prefix, warnings);
-        String inputKey = ProgressFile.computeHash(sorter.getChecksum() + " " + parts);
-        List<Part> remaining = skipCommittedParts(inputKey, progress.startReplace(inputKey), currentCounts);
         boolean hasStringIds = client.getIdType() == IdType.STRING;
-        visitParts(remaining, part -> {
+        visitParts(parts, part -> {
             uploader.uploadPart(
                     "the tags " + TagNames.describe(part.tags.toString()),
                     ImportParameters.ofPrefix(ImportFormat.BUNDLE, part.bounds, true, true),
                     () -> new PartBody(file.new MergingReader(part.tags), hasStringIds));
-            progress.recordPart(computeKey(inputKey, part));
-            recordPart(part);
+            tagCount.addAndGet(part.tagCount);
+            pairCount.addAndGet(part.pairCount);
         });
-        progress.finishReplace();
     }
 
     /** Any thread may call it. */
@@ -208,26 +188,19 @@ public final class PrefixReplace implements Closeable {
         return new Part(new ReplacedPrefix(prefix, fromTag, toTag), tags, partTagCount, size.pairCount());
     }
 
-    /** Returns the pairs that the cluster has in each part. */
-    private long[] countCurrentPairs() {
-        long[] counts = new long[parts.size()];
-        int partIndex = 0;
+    private long countCurrentPairs() {
+        long count = 0;
         for (String fromTag = prefix; fromTag != null; ) {
             TagsResponse page = client.listTags(prefix, fromTag, LISTED_TAG_COUNT);
-            for (TagCount tag : page.tags()) {
-                while (!parts.get(partIndex).tags.contains(tag.tag())) {
-                    partIndex++;
-                }
-                counts[partIndex] += tag.count();
-            }
+            count += page.tags().stream().mapToLong(TagCount::count).sum();
             fromTag = page.nextTag();
         }
-        return counts;
+        return count;
     }
 
     /** Rows may repeat, so it counts the pairs in the sorted file, until they suffice. */
-    private void checkShrinkage(long[] currentCounts) throws InterruptedException {
-        long currentCount = Arrays.stream(currentCounts).sum();
+    private void checkShrinkage() throws InterruptedException {
+        long currentCount = countCurrentPairs();
         AtomicLong newCount = new AtomicLong();
         visitParts(parts, part -> {
             if (2 * newCount.get() < currentCount) {
@@ -243,40 +216,6 @@ public final class PrefixReplace implements Closeable {
                     + " members, which is less than half, as after a failed export or with a file of only the"
                     + " changed rows; if the input is complete, pass --allow-shrink");
         }
-    }
-
-    /** Returns the other parts. One that has lost half of its pairs since its commit, as through a drop, is replaced again. */
-    private List<Part> skipCommittedParts(String inputKey, Set<String> committedKeys, long @Nullable [] knownCounts) {
-        if (committedKeys.isEmpty()) {
-            return parts;
-        }
-        long[] currentCounts = knownCounts == null ? countCurrentPairs() : knownCounts;
-        List<Part> remaining = new ArrayList<>();
-        for (int index = 0; index < parts.size(); index++) {
-            Part part = parts.get(index);
-            if (committedKeys.contains(computeKey(inputKey, part)) && 2 * currentCounts[index] >= part.pairCount) {
-                recordPart(part);
-            } else {
-                remaining.add(part);
-            }
-        }
-        if (remaining.size() < parts.size()) {
-            warnings.accept(String.format(
-                    Locale.ROOT,
-                    "continuing an interrupted command with the same input, which has replaced %,d tags",
-                    tagCount.get()));
-        }
-        return remaining;
-    }
-
-    /** Two commands that share the file at once cannot take each other's parts for their own. */
-    private static String computeKey(String inputKey, Part part) {
-        return ProgressFile.computeHash(inputKey + " " + part);
-    }
-
-    private void recordPart(Part part) {
-        tagCount.addAndGet(part.tagCount);
-        pairCount.addAndGet(part.pairCount);
     }
 
     /** Visits in parallel. After a failure, the running actions end and no other starts. */

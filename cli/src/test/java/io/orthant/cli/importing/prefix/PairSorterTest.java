@@ -44,7 +44,6 @@ class PairSorterTest {
             assertThat(sorter.finishSorting())
                     .containsOnlyKeys(expected.keySet())
                     .isEqualTo(reversed.finishSorting());
-            assertThat(sorter.getChecksum()).isEqualTo(reversed.getChecksum());
 
             List<String> tags = List.copyOf(expected.keySet());
             for (int start = 0; start < tags.size(); start += 37) {

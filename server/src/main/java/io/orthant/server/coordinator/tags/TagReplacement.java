@@ -11,6 +11,9 @@ import java.util.concurrent.CompletableFuture;
 
 /** A replace whose new members are being staged. Any thread may call it, and each call has the request's whole timeout. */
 public final class TagReplacement {
+    /** Follows the tag in the error of {@link #checkTargetsAreEmpty}. */
+    public static final String NOT_EMPTY_CLAUSE = " has members already; pass ";
+
     private final TagTransaction transaction;
     private final TagSet targets;
 
@@ -63,7 +66,7 @@ public final class TagReplacement {
                         throw new OrthantException(
                                 ErrorCode.INVALID_REQUEST,
                                 "the tag " + TagNames.describe(targets.names().get(index))
-                                        + " has members already; pass mode=replace if the input has all of its rows, or"
+                                        + NOT_EMPTY_CLAUSE + "mode=replace if the input has all of its rows, or"
                                         + " increment_id if the input has only further rows");
                     }
                 }

@@ -29,6 +29,7 @@ import io.orthant.server.replica.range.Operation;
 import io.orthant.server.replica.range.RestoreStep;
 import io.orthant.server.replica.range.Write;
 import io.orthant.server.replica.state.OverflowRanks;
+import io.orthant.server.replica.streams.IncrementStep;
 import io.orthant.server.replica.streams.SegmentJoiner;
 import io.orthant.server.replica.tags.TagStep;
 import io.orthant.server.rpc.FailureDetector;
@@ -168,7 +169,24 @@ public final class WriteCoordinator {
 
     /** Like {@link #update}. A result with overflows, which may be many, completes on a worker. */
     public CompletableFuture<WithOverflows<Long>> updateValues(UpdateBatch batch, WriteOptions options) {
-        return update(batch, options, null, true).thenCompose(result -> {
+        return collectOverflows(batch, update(batch, options, null, true));
+    }
+
+    /** Like {@link #updateValues}, for a write of an import of increments. It ignores the producer of {@code options}. */
+    public CompletableFuture<WithOverflows<Long>> applyIncrementStep(
+            IncrementStep step, UpdateBatch batch, WriteOptions options) {
+        ProducerPool.Producer producer = new ProducerPool.Producer(step.toProducerId(), step.toSequence());
+        WriteOptions stepOptions = new WriteOptions(step.importKey(), 0, options.timeout(), options.trace());
+        return collectOverflows(
+                batch,
+                step.batchIndex() == IncrementStep.CLAIM_INDEX
+                        ? submit(new Operation.Update(batch.getBytes()), stepOptions, producer, false, 0)
+                        : update(batch, stepOptions, producer, false));
+    }
+
+    private CompletableFuture<WithOverflows<Long>> collectOverflows(
+            UpdateBatch batch, CompletableFuture<WriteResult> write) {
+        return write.thenCompose(result -> {
             if (result.payloads().isEmpty()) {
                 return CompletableFuture.completedFuture(new WithOverflows<>(result.count(), List.of()));
             }

@@ -8,6 +8,7 @@ import io.orthant.bitmap.storage.RangeStore;
 import io.orthant.bitmap.storage.SuppressionList;
 import io.orthant.client.api.StreamSegment;
 import io.orthant.server.codec.RecordCodec;
+import io.orthant.server.replica.streams.IncrementRecords;
 import io.orthant.server.replica.streams.StreamTable;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -215,7 +216,9 @@ public final class ErasureLog {
         }
         Map<String, Long> offsets = new TreeMap<>();
         for (StreamSegment segment : streams.listSegments("", IdInterval.ALL)) {
-            offsets.merge(segment.stream(), segment.position().offset(), Math::max);
+            if (!IncrementRecords.isRecord(segment.stream())) {
+                offsets.merge(segment.stream(), segment.position().offset(), Math::max);
+            }
         }
         // A stream that was deleted since counts as unread.
         lastOffsets.keySet().forEach(stream -> offsets.putIfAbsent(stream, 0L));

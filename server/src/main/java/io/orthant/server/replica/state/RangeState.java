@@ -35,6 +35,8 @@ import io.orthant.server.replica.range.RestoreStep;
 import io.orthant.server.replica.range.TagImage;
 import io.orthant.server.replica.range.TagRecordExpiry;
 import io.orthant.server.replica.range.Write;
+import io.orthant.server.replica.streams.IncrementRecords;
+import io.orthant.server.replica.streams.IncrementStep;
 import io.orthant.server.replica.streams.IngestReply;
 import io.orthant.server.replica.streams.OverflowMarker;
 import io.orthant.server.replica.streams.StreamTable;
@@ -263,6 +265,10 @@ public final class RangeState {
         producers.advanceClock(elapsedMillis);
         if (producers.getClockMillis() / TagRecordExpiry.CHECK_PERIOD_MILLIS > previousPeriod) {
             recordExpiry = stager.expireRecords(recordExpiry, producers.getClockMillis());
+            if (fence.isOpen()) {
+                streams = IncrementRecords.expireRecords(
+                        streams, descriptor.interval(), producers.getClockMillis(), openingClockMillis);
+            }
             erasures =
                     fence.isOpen() ? erasures.expireFences(producers.getClockMillis() - openingClockMillis) : erasures;
         }
@@ -299,6 +305,10 @@ public final class RangeState {
             erasures = erasures.applyStep(step, value);
             return new Result.Completed(Outcome.DONE, descriptor.interval().contains(0) ? erasures.getDataSetId() : 0);
         }
+        IncrementStep increment = IncrementStep.parseProducer(write.producerId(), write.sequence());
+        if (increment != null && write.operation() instanceof Operation.Update(byte[] batch)) {
+            return applyIncrementStep(increment, UpdateBatch.wrap(batch));
+        }
         int order = producers.compareSequence(write.producerId(), write.sequence());
         if (order < 0) {
             return new Result.Completed(Outcome.STALE_SEQUENCE, 0);
@@ -321,6 +331,34 @@ public final class RangeState {
             producers.recordCount(write, count);
         }
         return new Result.Completed(Outcome.DONE, count, overflows);
+    }
+
+    private Result applyIncrementStep(IncrementStep step, UpdateBatch batch) {
+        boolean isClaim = step.batchIndex() == IncrementStep.CLAIM_INDEX;
+        if (IncrementRecords.hasOtherDigest(streams, step)) {
+            return new Result.Completed(Outcome.DONE, IncrementStep.OTHER_DIGEST);
+        }
+        if (isClaim && step.hasLegacyProducer(producers::hasProducer)) {
+            return new Result.Completed(Outcome.DONE, IncrementStep.LEGACY_IMPORT);
+        }
+        if (!IncrementRecords.hasCapacity(streams, step)) {
+            return new Result.Completed(Outcome.PRODUCER_LIMIT, 0);
+        }
+        StreamTable previous = streams;
+        streams = IncrementRecords.recordStep(streams, step, descriptor.interval(), producers.getClockMillis());
+        if (isClaim) {
+            return DONE;
+        }
+        long unknownCount = batch.skipsUnknownUsers()
+                ? KnownUsers.selectUnknownUsers(store.getVersion(), batch).getPairCount()
+                : 0;
+        UpdateBatch missing = IncrementRecords.selectMissingUpdates(previous, step, batch, descriptor.interval());
+        if (!missing.isEmpty()) {
+            applyOperation(new Operation.Update(missing.getBytes()));
+        }
+        String source = "increment " + step.importKey() + " " + step.batchIndex();
+        return new Result.Completed(
+                Outcome.DONE, unknownCount, collectOverflows(source, 0, batch.getBytes(), !missing.isEmpty()));
     }
 
     /** Returns the {@link OverflowRanks} of {@code bytes}, from the last update if it {@code isNew} and otherwise from an earlier one. */

@@ -257,14 +257,19 @@ public final class StreamTable {
 
     /** Returns the present positions inside {@code interval} of the streams that start with {@code prefix}. */
     public List<StreamSegment> listSegments(String prefix, IdInterval interval) {
-        return readPage(List.of(prefix), "", Long.MAX_VALUE, interval).segments();
+        return readPage(List.of(prefix), "", Long.MAX_VALUE, interval, true).segments();
     }
 
     /**
      * Returns each stream from {@code fromStream} on that starts with one of {@code prefixes} once, however they overlap. The page
-     * ends with the stream at which it reaches {@code maxBytes}.
+     * ends with the stream at which it reaches {@code maxBytes}. It omits the {@link IncrementRecords}.
      */
     public Page readPage(List<String> prefixes, String fromStream, long maxBytes, IdInterval interval) {
+        return readPage(prefixes, fromStream, maxBytes, interval, false);
+    }
+
+    private Page readPage(
+            List<String> prefixes, String fromStream, long maxBytes, IdInterval interval, boolean includesIncrements) {
         List<StreamSegment> segments = new ArrayList<>();
         long pageBytes = 0;
         int index = findLowerBound(fromStream);
@@ -277,7 +282,8 @@ public final class StreamTable {
                     return new Page(segments, entry.stream());
                 }
                 for (StreamSegment segment : entry.positions().listSegments(entry.stream(), interval)) {
-                    if (segment.position().epoch() > 0) {
+                    if (segment.position().epoch() > 0
+                            && (includesIncrements || !IncrementRecords.isRecord(entry.stream()))) {
                         segments.add(segment);
                         pageBytes += SegmentJoiner.estimateBytes(segment);
                     }
