@@ -7,7 +7,9 @@ import io.orthant.raft.Configuration;
 import io.orthant.raft.Identity;
 import io.orthant.raft.Member;
 import io.orthant.server.placement.cluster.PlacementMessages.Metadata;
+import io.orthant.server.placement.cluster.Release;
 import io.orthant.server.placement.directory.DirectoryRecovery;
+import io.orthant.server.placement.directory.MetadataKeys;
 import io.orthant.server.placement.policy.ClusterModel;
 import io.orthant.server.recovery.RecoveryMessages.NodeReport;
 import io.orthant.server.recovery.SourceSelector.Candidate;
@@ -119,6 +121,11 @@ final class RecoveryPlanner {
                                             Long.toString(range.descriptor().getRangeId()))
                                     .collect(Collectors.joining(",")));
         }
+        if (!ranges.stream().skip(1).allMatch(RangePlan::isComplete)
+                && MetadataKeys.parseFeatureVersion(directoryMetadata.values().get(MetadataKeys.FEATURE_VERSION))
+                        >= Release.SECOND_FEATURE_VERSION) {
+            ranges.subList(1, ranges.size()).replaceAll(RecoveryPlanner::restartIdleTimes);
+        }
         return new RecoveryPlan(
                 newClusterId,
                 reports.values().stream()
@@ -126,6 +133,23 @@ final class RecoveryPlanner {
                         .toList(),
                 ranges,
                 List.copyOf(incompleteTags));
+    }
+
+    private static RangePlan restartIdleTimes(RangePlan range) {
+        Command.Reconcile plain = range.reconcile();
+        return new RangePlan(
+                range.descriptor(),
+                range.term(),
+                range.sourceRangeId(),
+                range.isComplete(),
+                new Command.Reconcile(
+                        plain.acceptsDataLoss(),
+                        List.of(),
+                        plain.operationId(),
+                        0,
+                        Command.Reconcile.RESTART_IDLE_TIMES),
+                range.committedOperationIds(),
+                range.restoreFence());
     }
 
     private static Metadata findNewestMetadata(Collection<NodeReport> reports) {

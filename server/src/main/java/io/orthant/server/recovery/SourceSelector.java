@@ -68,12 +68,18 @@ final class SourceSelector {
 
     /**
      * Returns whether the candidates intersect every majority of the voters, so that {@code source} has all acknowledged writes. Its
-     * latest configuration may be uncommitted, so the committed one counts too.
+     * latest configuration may be uncommitted, so the committed one counts too. The four voters of a move can have removed one of them,
+     * and committed the removal and later writes with only two, so no more may be lost than of three.
      */
     static boolean isComplete(Candidate source, List<Candidate> candidates) {
         return Stream.of(source.replica.committedConfiguration(), source.replica.latestConfiguration())
-                .allMatch(configuration ->
-                        countLostVoters(configuration, candidates) <= configuration.getVoterCount() / 2);
+                .allMatch(
+                        configuration -> countLostVoters(configuration, candidates) <= getMaxLostCount(configuration));
+    }
+
+    private static int getMaxLostCount(Configuration configuration) {
+        int voterCount = configuration.getVoterCount();
+        return voterCount == 2 ? 1 : (voterCount - 1) / 2;
     }
 
     private static long countLostVoters(Configuration configuration, List<Candidate> candidates) {

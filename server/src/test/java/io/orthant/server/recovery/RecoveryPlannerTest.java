@@ -136,6 +136,18 @@ class RecoveryPlannerTest {
         }
     }
 
+    /** The two lost voters of a move can have removed one of the others, and then committed alone. */
+    @ParameterizedTest
+    @ValueSource(ints = {2, 3})
+    void rangeWithFourVotersIsCompleteOnlyWithThreeOfThem(int survivorCount) {
+        nodeCount = 4;
+        List<ModelReplica> survivors = IntStream.range(0, survivorCount)
+                .mapToObj(index -> new ModelReplica(index, 0, List.of(new ModelEntry(1, 0, 0)), false))
+                .toList();
+
+        assertThat(findRange(createPlan(survivors, Set.of()), 0).isComplete()).isEqualTo(survivorCount == 3);
+    }
+
     /** A partial append has told n0 of the commit, without an entry of the term that committed it. */
     @Test
     void prefersACommittedEntryToALogOfALaterTerm() {

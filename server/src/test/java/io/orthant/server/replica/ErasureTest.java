@@ -62,6 +62,26 @@ class ErasureTest extends ReplicaHostFixture {
         assertThat(listFilesContainingSecret()).as("files after an hour").isEmpty();
     }
 
+    @Test
+    void droppedTagLeavesTheSegmentFilesAfterTheCorrectionOfAClock() {
+        long dayMillis = Duration.ofDays(1).toMillis();
+        machines.get("n1").shiftWallClock(dayMillis);
+        UpdateBatch.Builder batch = new UpdateBatch.Builder().append(Kind.ADD, SECRET, IdSet.of(1));
+        IntStream.range(0, 5000).forEach(index -> batch.append(Kind.ADD, "other:" + index, IdSet.of(index)));
+        applyOperation(new Operation.Update(batch.build().getBytes()));
+        simulation.runFor(Duration.ofMinutes(40));
+        assertThat(listFilesContainingSecret()).anyMatch(name -> name.startsWith("segment-"));
+        machines.get("n1").shiftWallClock(-dayMillis);
+
+        dropTags(1, TagSet.ofPrefix("personal-"));
+        for (int minute = 0; minute < 60; minute++) {
+            addUser(0, minute);
+            simulation.runFor(Duration.ofMinutes(1));
+        }
+
+        assertThat(listFilesContainingSecret()).as("files after an hour").isEmpty();
+    }
+
     /** The first drop is pending when the second arrives, which therefore waits longest. */
     @ParameterizedTest
     @ValueSource(ints = {15, 60})

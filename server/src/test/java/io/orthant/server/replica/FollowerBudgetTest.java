@@ -3,15 +3,21 @@ package io.orthant.server.replica;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.orthant.bitmap.IdInterval;
+import io.orthant.bitmap.expression.TagSet;
+import io.orthant.bitmap.ids.UpdateBatch;
 import io.orthant.bitmap.names.TagDictionary;
 import io.orthant.server.replica.limits.MemoryBudget;
 import io.orthant.server.replica.range.Operation;
 import io.orthant.server.replica.range.Outcome;
 import io.orthant.server.replica.range.Write;
+import io.orthant.server.replica.tags.TagOperation;
+import io.orthant.server.replica.tags.TagStep;
 import io.orthant.server.runtime.MemoryPools;
 import java.time.Duration;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -129,6 +135,33 @@ class FollowerBudgetTest extends AdmissionFixture {
         simulation.runFor(Duration.ofSeconds(2));
         killNode("n2");
         getDisk("n3").setSyncLatencyNanos(Duration.ofHours(1).toNanos());
+    }
+
+    @Test
+    void fullDiskTakesASnapshotThatReplacesLargerFiles() {
+        long[] userIds = LongStream.range(0, 20_000).map(index -> 3 * index).toArray();
+        assertThat(propose(0, createWrite(IdInterval.ALL, ++sequence, UpdateBatch.Kind.ADD, userIds)))
+                .isEqualTo(Outcome.DONE);
+        simulation.runFor(Duration.ofMinutes(30));
+        stopNode("n3");
+        for (TagStep step : List.of(
+                new TagStep.Stage(1, new TagOperation.Drop(TagSet.ofPrefix(""))), new TagStep.Resolve(1, true, 0))) {
+            assertThat(propose(0, new Write(IdInterval.ALL, "drop", ++sequence, new Operation.ChangeTags(step))))
+                    .isEqualTo(Outcome.DONE);
+        }
+        for (int index = 0; index < 100; index++) {
+            assertThat(proposeOnce(createLargeUpdate(0, 200_000))).isEqualTo(Outcome.DONE);
+            simulation.runFor(Duration.ofSeconds(30));
+        }
+        addUsers(0, 10);
+
+        getDisk("n3").setFreeBytes(LARGER_HEAP_BYTES / 4);
+        dropEnvelopes((receiverNodeId, _) -> receiverNodeId.equals("n3"));
+        startNode("n3");
+        simulation.runFor(Duration.ofSeconds(2));
+        dropEnvelopes((_, _) -> false);
+
+        awaitCount(0, 10, "n3");
     }
 
     @Test

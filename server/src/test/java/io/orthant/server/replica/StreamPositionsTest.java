@@ -3,16 +3,21 @@ package io.orthant.server.replica;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.orthant.bitmap.IdInterval;
+import io.orthant.bitmap.expression.TagSet;
+import io.orthant.bitmap.ids.IdSet;
+import io.orthant.bitmap.ids.UpdateBatch;
 import io.orthant.bitmap.storage.RangeStore;
 import io.orthant.client.api.StreamChange;
 import io.orthant.client.api.StreamPosition;
 import io.orthant.client.api.StreamSegment;
 import io.orthant.raft.Entry;
+import io.orthant.server.codec.RecordCodec;
 import io.orthant.server.replica.range.Command;
 import io.orthant.server.replica.range.Operation;
 import io.orthant.server.replica.range.Outcome;
 import io.orthant.server.replica.range.RangeDescriptor;
 import io.orthant.server.replica.range.RangeImage;
+import io.orthant.server.replica.range.RestoreStep;
 import io.orthant.server.replica.range.Write;
 import io.orthant.server.replica.state.RangeState;
 import io.orthant.server.replica.streams.PositionMap;
@@ -126,6 +131,31 @@ class StreamPositionsTest extends ReplicaHostFixture {
                 .toList();
 
         assertThat(table.listResults(reads, IdInterval.ALL)).hasSize(20).doesNotHaveDuplicates();
+    }
+
+    @Test
+    void cursorDoesNotRefuseARestoreInALogOfFormat3() {
+        RangeState state = new RangeState(
+                RangeImage.createEmpty(hosts.get("n1").findReplica(0).getDescriptor()),
+                RangeStore.create(processes.get("n1").getEnvironment().nativeHeap(), IdInterval.ALL));
+        UpdateBatch users = new UpdateBatch.Builder()
+                .append(UpdateBatch.Kind.ADD, "a", IdSet.of(1, 2))
+                .build();
+        RecordCodec codec = new RecordCodec(Command.TYPES);
+
+        for (Operation operation : List.of(
+                new Operation.PutMetadata("cursor/consumer-0", "1 0"),
+                new Operation.Restore(1, new RestoreStep.Claim()),
+                new Operation.Restore(1, new RestoreStep.Close(7)),
+                new Operation.Restore(1, new RestoreStep.Load(users.getBytes())),
+                new Operation.Restore(1, new RestoreStep.Open(1)))) {
+            Write write = new Write(IdInterval.ALL, "producer", ++sequence, operation);
+            Entry entry = new Entry(1, null, codec.encode(new Command.Format3.ApplyWrite(write, 0, 100)));
+            state.apply(entry, RangeState.decodeCommand(entry));
+        }
+
+        assertThat(state.getStore().countPairs(TagSet.ofName("a"))).isEqualTo(2);
+        state.getStore().close();
     }
 
     private static List<StreamChange> createSeeks(int streamCount, StreamPosition position) {

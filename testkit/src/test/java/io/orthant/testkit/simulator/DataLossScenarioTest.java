@@ -15,9 +15,11 @@ import io.orthant.raft.RaftMessage;
 import io.orthant.server.backup.AbandonResult;
 import io.orthant.server.backup.RestoreProtocol;
 import io.orthant.server.coordinator.read.context.ReadOptions;
+import io.orthant.server.coordinator.retention.RetentionRules;
 import io.orthant.server.coordinator.tags.TagReplacement;
 import io.orthant.server.coordinator.write.protocol.WriteOptions;
 import io.orthant.server.node.NodeCore;
+import io.orthant.server.placement.cluster.CommandOptions;
 import io.orthant.server.placement.cluster.PlacementMessages.Metadata;
 import io.orthant.server.placement.cluster.PlacementMessages.StoreMetadataRequest;
 import io.orthant.server.recovery.RecoveryOptions;
@@ -588,6 +590,27 @@ class DataLossScenarioTest {
                 "n1", new RecoveryOptions(Set.copyOf(RIGHT_NODE_IDS), Set.of(RIGHT_RANGE_ID), true, Scenario.TIMEOUT));
 
         assertThat(listUsers("a")).containsExactly(1);
+    }
+
+    @Test
+    void retentionKeepsATagWhoseRecentAddsWereLost() {
+        splitAndMoveRightHalf();
+        addUsers("t:active", 1);
+        awaitResult(new RetentionRules(getCore().getView(), getCore().getAdmin())
+                .setRule("t:", 300L, CommandOptions.ofTimeout(Scenario.TIMEOUT)));
+        for (int index = 0; index < 4; index++) {
+            scenario.runForMillis(100_000);
+            addUsers("t:active", RIGHT_ID + index);
+        }
+        RIGHT_NODE_IDS.forEach(operator::killNodes);
+
+        operator.recover(
+                "n1", new RecoveryOptions(Set.copyOf(RIGHT_NODE_IDS), Set.of(RIGHT_RANGE_ID), true, Scenario.TIMEOUT));
+
+        scenario.runForMillis(100_000);
+        assertThat(listUsers("t:active")).containsExactly(1);
+        scenario.runForMillis(300_000);
+        assertThat(listUsers("t:active")).isEmpty();
     }
 
     /** Replaces the scenario by one that starts empty. */

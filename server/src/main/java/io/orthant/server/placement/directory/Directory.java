@@ -321,8 +321,7 @@ public final class Directory {
         publishNodes();
         admittedNodeIds = MetadataKeys.parseMemberIds(received.values().get(MetadataKeys.MEMBERS));
         previousClusterIds = MetadataKeys.parseClusterIds(received.values().get(MetadataKeys.PREVIOUS_CLUSTERS));
-        String featureValue = received.values().get(MetadataKeys.FEATURE_VERSION);
-        featureVersion = featureValue == null ? Release.FIRST_FEATURE_VERSION : Integer.parseInt(featureValue);
+        featureVersion = MetadataKeys.parseFeatureVersion(received.values().get(MetadataKeys.FEATURE_VERSION));
         String foundedValue = received.values().get(MetadataKeys.FOUNDED);
         idType = foundedValue == null ? null : MetadataKeys.parseIdType(foundedValue);
         Map<String, String> userValues = new TreeMap<>();

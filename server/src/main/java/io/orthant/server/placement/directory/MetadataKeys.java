@@ -1,6 +1,7 @@
 package io.orthant.server.placement.directory;
 
 import io.orthant.client.api.IdType;
+import io.orthant.server.placement.cluster.Release;
 import java.util.Collection;
 import java.util.HexFormat;
 import java.util.List;
@@ -40,6 +41,10 @@ public final class MetadataKeys {
 
     public static String getFoundedValue(IdType idType) {
         return idType == IdType.STRING ? FOUNDED_WITH_STRING_IDS : "true";
+    }
+
+    public static int parseFeatureVersion(@Nullable String value) {
+        return value == null ? Release.FIRST_FEATURE_VERSION : Integer.parseInt(value);
     }
 
     static IdType parseIdType(String foundedValue) {

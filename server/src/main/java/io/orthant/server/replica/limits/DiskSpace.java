@@ -39,6 +39,12 @@ public final class DiskSpace {
         return freeBytes - byteCount >= getReserveBytes();
     }
 
+    /** Like {@link #hasSpaceFor}, for files after which {@code replacedBytes} are deleted. They may use the reserve meanwhile. */
+    public boolean hasSpaceToReplace(long byteCount, long replacedBytes) {
+        return freeBytes - byteCount >= 2 * getLogReserveBytes()
+                && (byteCount <= replacedBytes || hasSpaceFor(byteCount - replacedBytes));
+    }
+
     /** Returns whether files of {@code byteCount} would leave so much space that bulk writes go on. */
     public boolean hasSpareSpaceFor(long byteCount) {
         return freeBytes - byteCount >= lowBytes;

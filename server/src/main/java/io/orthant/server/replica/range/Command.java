@@ -78,7 +78,8 @@ public sealed interface Command {
      * @param acceptsDataLoss the range may lack entries, so it discards its staged replaces
      * @param lostSplits ascending; empty except in logs of release 0.3.0
      * @param operationId no node knows a higher ID of a save, replace or drop; 0 if that does not concern the range
-     * @param metadata for the system range, the newest copy that any node has; its version is {@code metadataVersion}
+     * @param metadata for the system range, the newest copy that any node has; its version is {@code metadataVersion}. For another
+     *     range, empty or {@link #RESTART_IDLE_TIMES}
      */
     record Reconcile(
             boolean acceptsDataLoss,
@@ -86,7 +87,10 @@ public sealed interface Command {
             long operationId,
             long metadataVersion,
             Map<String, String> metadata)
-            implements Command {}
+            implements Command {
+        /** Some range has lost writes, which may have been the only recent adds to a tag. Needs the second feature version. */
+        public static final Map<String, String> RESTART_IDLE_TIMES = Map.of("idle-times", "restart");
+    }
 
     /** @param createsRightHalf false if that half still has a replica, so that the range only gives up its IDs */
     record LostSplit(long atId, boolean createsRightHalf) {}

@@ -9,7 +9,7 @@ import java.util.Objects;
  * The small parts of a data range's replicated state. An image stores them as entries of its metadata, without those that have their
  * default value. The keys are stored, so a change needs a migration.
  *
- * @param openingClockMillis the range's clock when a restore last opened it, or 0. No client could add to a tag while it was closed
+ * @param openingClockMillis the range's clock when a restore last opened it or a recovery lost writes, or 0. No tag has been idle for longer
  * @param reconciledOperationId the ID up to which the ranges may disagree on saves, replaces and drops, because one of them lost entries
  * @param isPreSplit see {@code PreSplitRetainer}
  * @param conversionClockMillis see {@code ConversionClock}; 0 unless release 0.1.0 wrote the range, or {@link #PENDING_CONVERSION}

@@ -1,6 +1,7 @@
 package io.orthant.server.replica.snapshot;
 
 import io.orthant.bitmap.segment.SegmentFile;
+import io.orthant.server.replica.group.Replica;
 import io.orthant.server.replica.group.ReplicaRegistry;
 import io.orthant.server.replica.limits.MemoryBudget;
 import io.orthant.server.replica.protocol.ReplicaMessages.ChunkRequest;
@@ -106,9 +107,14 @@ public final class SnapshotReceiver {
                 .flatMap(other -> other.files().stream())
                 .mapToLong(StoredFile::size)
                 .sum();
-        boolean isNew = host.findReplica(image.descriptor().getRangeId()) == null;
+        Replica replica = host.findReplica(image.descriptor().getRangeId());
+        boolean isNew = replica == null;
+        RangeImage replaced = replica == null ? null : replica.getPersistence().getImage();
+        long replacedBytes = replaced == null
+                ? 0
+                : replaced.files().stream().mapToLong(StoredFile::size).sum();
         String resource;
-        if (!memory.getDiskSpace().hasSpaceFor(fileBytes)) {
+        if (!memory.getDiskSpace().hasSpaceToReplace(fileBytes, replacedBytes)) {
             resource = "disk space for " + fileBytes + " bytes";
         } else if (isNew && !memory.getProducerBudget().admitsReplica(image)) {
             resource = "heap for its producer table";

@@ -159,6 +159,10 @@ public final class RangeState {
         };
     }
 
+    private static boolean hasFormat3(Entry entry) {
+        return entry.payload().length > 0 && entry.payload()[0] < UPDATE_ENTRY_TYPE;
+    }
+
     private static Object decodePayload(byte[] payload) {
         return (payload[0] < UPDATE_ENTRY_TYPE ? FORMAT_3_DECODER : COMMAND_CODEC).decode(ByteBuffer.wrap(payload));
     }
@@ -224,10 +228,10 @@ public final class RangeState {
         }
         return switch (command) {
             case null -> DONE;
-            case Command.ApplyWrite applyWrite -> applyWrite(applyWrite);
+            case Command.ApplyWrite applyWrite -> applyWrite(applyWrite, hasFormat3(entry));
             case Command.ApplyWrites(List<Command.ApplyWrite> writes) -> {
                 List<Result> results = new ArrayList<>(writes.size());
-                writes.forEach(write -> results.add(applyWrite(write)));
+                writes.forEach(write -> results.add(applyWrite(write, false)));
                 yield new Result.Shared(results);
             }
             case Command.Split(long atId, boolean disownsTags) ->
@@ -274,7 +278,7 @@ public final class RangeState {
         }
     }
 
-    private Result applyWrite(Command.ApplyWrite command) {
+    private Result applyWrite(Command.ApplyWrite command, boolean hasFormat3) {
         Write write = command.write();
         advanceClock(command.elapsedMillis());
         store.setClockMillis(producers.getClockMillis());
@@ -283,7 +287,7 @@ public final class RangeState {
             return new Result.Completed(Outcome.WRONG_RANGE, 0);
         }
         if (write.operation() instanceof Operation.Restore(long epoch, RestoreStep step)) {
-            return applyRestoreStep(epoch, step);
+            return applyRestoreStep(epoch, step, hasFormat3);
         }
         if (!fence.isOpen()) {
             return new Result.Completed(Outcome.FENCED, 0);
@@ -489,11 +493,14 @@ public final class RangeState {
         return 0;
     }
 
-    private Result applyRestoreStep(long epoch, RestoreStep step) {
+    private Result applyRestoreStep(long epoch, RestoreStep step, boolean hasFormat3) {
         if (!fence.admitsStep(epoch, step)) {
             return new Result.Completed(Outcome.STALE_SEQUENCE, 0);
         }
-        if (step instanceof RestoreStep.Close && fence.isOpen() && hasData()) {
+        // Release 0.3.0 restored a range that had cursors, which its entries now create as streams.
+        if (step instanceof RestoreStep.Close
+                && fence.isOpen()
+                && (hasData() || (!hasFormat3 && streams.getStreamCount() > 0))) {
             return new Result.Completed(Outcome.DONE, 1);
         }
         RestoreFence next = fence.applyStep(epoch, step);
@@ -531,7 +538,6 @@ public final class RangeState {
     private boolean hasData() {
         return !stager.getVersions().staged().isEmpty()
                 || !registrar.getRegistry().openOperations().isEmpty()
-                || streams.getStreamCount() > 0
                 || store.getVersion().streamTags("", null).anyMatch(store.getVersion()::ownsTag)
                 || countUsers(new Expression.All()) > 0
                 || SuppressionList.streamUsers(store.getVersion(), IdInterval.ALL)
@@ -554,6 +560,9 @@ public final class RangeState {
         reconciledOperationId = Math.max(reconciledOperationId, operationId);
         isPreSplit = false;
         fence = fence.interruptLoading();
+        if (command.metadata().equals(Command.Reconcile.RESTART_IDLE_TIMES)) {
+            openingClockMillis = producers.getClockMillis();
+        }
         if (command.acceptsDataLoss()) {
             stager.discardReplacements();
         }

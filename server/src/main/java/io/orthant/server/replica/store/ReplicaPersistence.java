@@ -96,7 +96,8 @@ public final class ReplicaPersistence {
         List<SegmentFile> oldFiles = files;
         store.getSegmentFiles().retainFiles(newFiles);
         files = newFiles;
-        newFiles.forEach(compactionPolicy::recordFile);
+        // An old file's time may be that of a clock that has been corrected since.
+        newFiles.stream().filter(file -> !oldFiles.contains(file)).forEach(compactionPolicy::recordFile);
         image = newImage;
         imageFileNumber = store.getLogFileNumber();
         LogWrite write = raft.beginFullWrite(newImage.index());
