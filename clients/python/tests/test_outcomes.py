@@ -141,6 +141,24 @@ def test_failure_covers_the_unsent_ids(connect: Callable[..., Client], status: i
     assert failure.value.code != "overloaded"
 
 
+def test_invalid_id_after_the_first_batch_hides_no_write(connect: Callable[..., Client]) -> None:
+    paths = []
+
+    def respond(number: int, path: str, body: Any) -> Iterator[bytes]:
+        paths.append(path)
+        return iter([encode_response(200, {"update_count": 50_000})])
+
+    client = connect(respond)
+    user_ids: list[Any] = [*range(60_000), None]
+    with pytest.raises(TypeError):
+        client.add_users("a", user_ids)
+    assert "/v1/updates" not in paths
+
+    with pytest.raises(OrthantError, match="only the first 50000") as failure:
+        client.add_users("a", iter(user_ids))
+    assert failure.value.failed_ranges == UNKNOWN_EVERYWHERE
+
+
 @pytest.mark.parametrize("page", [b"<html>", b"null", b'{"login": true}'])
 def test_takes_no_foreign_response_as_success(connect: Callable[..., Client], page: bytes) -> None:
     client = connect(lambda number, path, body: iter([encode_response(200, page)]))

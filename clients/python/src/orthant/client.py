@@ -13,7 +13,7 @@ import tempfile
 import time
 import warnings
 from collections import deque
-from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence, Sized
 from concurrent.futures import Future, ThreadPoolExecutor
 from dataclasses import asdict
 from datetime import date, datetime
@@ -33,6 +33,7 @@ from .errors import (
     FailedRange,
     IgnoredColumnsWarning,
     IncrementOverflowError,
+    InvalidRequestError,
     MissingDaysWarning,
     OrthantError,
     Overflow,
@@ -752,9 +753,25 @@ class _ResponseObject(dict[str, Any]):
 
 def _send_batches(user_ids: Iterable[SupportsIndex | str], send_batch: Callable[[list[int | str]], _T]) -> list[_T]:
     """Return the result of each batch. The error of one request says nothing of the IDs before and after it."""
-    results = []
+    results: list[_T] = []
     sent_count = 0
-    for batch in _split_ids(user_ids):
+    if isinstance(user_ids, Sized) and len(user_ids) > _IDS_PER_REQUEST:
+        # An invalid ID must raise before the first request.
+        for _ in _split_ids(user_ids):
+            pass
+    batches = _split_ids(user_ids)
+    while True:
+        try:
+            batch = next(batches, None)
+        except Exception as error:
+            if sent_count == 0:
+                raise
+            raise InvalidRequestError(
+                f"the write is incomplete: only the first {sent_count} IDs are applied, and the next raised {error!r}",
+                [FailedRange(0, None, "unknown")],
+            ) from error
+        if batch is None:
+            return results
         try:
             results.append(send_batch(batch))
         except OrthantError as error:
@@ -768,7 +785,6 @@ def _send_batches(user_ids: Iterable[SupportsIndex | str], send_batch: Callable[
                 [FailedRange(0, None, "unknown")],
             ) from error
         sent_count += len(batch)
-    return results
 
 
 def _count_updates(responses: list[Any]) -> int:

@@ -97,6 +97,11 @@ public final class Producer implements AutoCloseable {
             throw new IllegalArgumentException("a producer groups updates by tag, so it takes no " + update.op()
                     + "; flush it, then call deleteUsers or suppressUsers");
         }
+        // A refusal must leave no user queued, since a corrected repetition would double its increment.
+        for (long userId : update.userIds()) {
+            checkUserId(userId);
+        }
+        update.stringIds().forEach(userId -> checkText("userId", userId));
         if (update.op().hasValues() || update.op() == Update.Op.ASSIGN) {
             sendInOrder(update);
             return;
@@ -276,10 +281,14 @@ public final class Producer implements AutoCloseable {
     }
 
     private Lane selectLane(long userId) {
+        checkUserId(userId);
+        return getLane(userId);
+    }
+
+    private static void checkUserId(long userId) {
         if (userId < 0) {
             throw new IllegalArgumentException("userId must not be negative, but is " + userId);
         }
-        return getLane(userId);
     }
 
     /** A lane owns whole chunks, so a batch has long runs of IDs for each range that it touches. */

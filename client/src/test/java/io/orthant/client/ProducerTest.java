@@ -14,6 +14,7 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -32,6 +33,16 @@ class ProducerTest {
             firstResponse.complete(null);
         }
         assertThat(applied).containsExactly("first 1");
+    }
+
+    @Test
+    void refusedUpdateQueuesNoUser() {
+        List<Update> sent = new CopyOnWriteArrayList<>();
+        try (Producer producer = new Producer((laneIndex, updates, cancellation) -> CompletableFuture.completedFuture(sent.addAll(updates)), 1, 50)) {
+            Update update = Update.increment("n", List.of("first", " second"), List.of(BigDecimal.ONE, BigDecimal.ONE));
+            assertThatThrownBy(() -> producer.send(update)).isInstanceOf(IllegalArgumentException.class);
+        }
+        assertThat(sent).isEmpty();
     }
 
     @Test

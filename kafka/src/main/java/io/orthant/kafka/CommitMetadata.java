@@ -12,6 +12,11 @@ record CommitMetadata(Map<String, String> values) {
     static final String TOPIC_KEY = "topic";
     static final String KAFKA_CLUSTER_KEY = "kafka-cluster";
 
+    /** A hash of the options and the time zone by which a running consumer turns records into updates. */
+    static final String MAPPING_KEY = "mapping";
+
+    private static final String NAMESPACE_KEY = "namespace";
+
     /** Marks the commit of an orderly exit, after which no range has applied a record. */
     private static final String FINAL_KEY = "final";
 
@@ -26,9 +31,24 @@ record CommitMetadata(Map<String, String> values) {
         return new CommitMetadata(values);
     }
 
-    static String formatText(String topicId, String kafkaClusterId, boolean isFinal) {
-        return TOPIC_KEY + "=" + topicId + " " + KAFKA_CLUSTER_KEY + "=" + kafkaClusterId
-                + (isFinal ? " " + FINAL_KEY + "=true" : "");
+    /**
+     * Returns what a commit says of its author.
+     *
+     * @param namespace null if it is unknown
+     */
+    static String formatText(TopicBinding topics, String topic, @Nullable String namespace) {
+        return TOPIC_KEY + "=" + topics.getTopicId(topic) + " " + KAFKA_CLUSTER_KEY + "=" + topics.getKafkaClusterId()
+                + (namespace == null ? "" : " " + NAMESPACE_KEY + "=" + namespace);
+    }
+
+    /** Returns the field that a consumer appends: that it has exited in order, or else with which mapping it runs. */
+    static String formatState(boolean isFinal, String mappingHash) {
+        return " " + (isFinal ? FINAL_KEY + "=true" : MAPPING_KEY + "=" + mappingHash);
+    }
+
+    /** Returns whether the commit is known to follow other streams than those of {@code namespace}. */
+    boolean isFromOtherNamespace(@Nullable String namespace) {
+        return namespace != null && differsFrom(NAMESPACE_KEY, namespace);
     }
 
     boolean isFinal() {

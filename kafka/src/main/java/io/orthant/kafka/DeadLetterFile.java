@@ -13,7 +13,9 @@ import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -22,14 +24,30 @@ final class DeadLetterFile implements Closeable {
     /** Jackson encodes the bytes as Base64, which keeps a value that is not text. */
     record Entry(String topic, int partition, long offset, String error, byte @Nullable [] valueBase64) {}
 
-    private final FileChannel channel;
+    private final Path path;
+    private FileChannel channel;
+    private @Nullable Object fileKey;
     private boolean hasUnsyncedEntry;
 
     DeadLetterFile(Path path) throws IOException {
+        this.path = path;
+        openFile();
+    }
+
+    private void openFile() throws IOException {
         channel = PrivateFiles.openFile(path, CREATE, APPEND);
+        fileKey = findFileKey();
         PrivateFiles.syncPath(Objects.requireNonNull(path.toAbsolutePath().getParent()));
         if (channel.size() > 0 && !endsWithNewline(path, channel.size())) {
             channel.write(ByteBuffer.wrap(new byte[] {'\n'}));
+        }
+    }
+
+    private @Nullable Object findFileKey() throws IOException {
+        try {
+            return Files.readAttributes(path, BasicFileAttributes.class).fileKey();
+        } catch (NoSuchFileException _) {
+            return null;
         }
     }
 
@@ -41,7 +59,13 @@ final class DeadLetterFile implements Closeable {
         }
     }
 
+    /** Creates the file again if an operator has deleted or rotated it. */
     void appendEntry(Entry entry) throws IOException {
+        if (fileKey == null || !fileKey.equals(findFileKey())) {
+            syncEntries();
+            channel.close();
+            openFile();
+        }
         Channels.newOutputStream(channel)
                 .write((Json.MAPPER.writeValueAsString(entry) + "\n").getBytes(StandardCharsets.UTF_8));
         hasUnsyncedEntry = true;

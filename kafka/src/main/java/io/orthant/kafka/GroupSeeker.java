@@ -1,6 +1,7 @@
 package io.orthant.kafka;
 
 import io.orthant.bitmap.IdInterval;
+import io.orthant.client.OrthantClient;
 import io.orthant.client.OrthantException;
 import io.orthant.client.api.StreamChange;
 import io.orthant.client.api.StreamPosition;
@@ -19,12 +20,11 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Function;
 import java.util.regex.Pattern;
-import java.util.stream.Collectors;
 import org.apache.kafka.clients.admin.ListOffsetsResult.ListOffsetsResultInfo;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.errors.GroupIdNotFoundException;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -51,10 +51,13 @@ public final class GroupSeeker {
 
     private final GroupSettings settings;
     private final IdScheme idScheme;
+    private final @Nullable String namespace;
     private final StreamSender sender;
 
-    public GroupSeeker(GroupSettings settings, IdScheme idScheme, StreamSender sender) {
-        this.idScheme = idScheme;
+    /** {@code sender} writes to the cluster of {@code client}. */
+    public GroupSeeker(GroupSettings settings, OrthantClient client, StreamSender sender) {
+        idScheme = IdScheme.of(client.getIdType());
+        namespace = client.getIdentity().namespace();
         this.settings = settings;
         this.sender = sender;
     }
@@ -89,7 +92,7 @@ public final class GroupSeeker {
                                 .toStreamPosition(positions.getMaxEpoch() + 1)));
             });
             awaitResult(sender.changeStreams(seeks));
-            createMissingCommits(group, offsets, commits);
+            claimCommits(group, offsets, commits);
             return offsets;
         });
     }
@@ -118,10 +121,10 @@ public final class GroupSeeker {
                                     Math.max(offset, positions.getMinOffset()),
                                     Math.min(logEndOffset, positions.getMaxOffset())));
                 }
-            } else if (commit != null
-                    && group.topics
-                            .getTopicId(partition.topic())
-                            .equals(metadata.findValue(CommitMetadata.TOPIC_KEY))) {
+            }
+            if (commit != null
+                    && (positions == null || metadata.isFromOtherNamespace(namespace))
+                    && group.topics.getTopicId(partition.topic()).equals(metadata.findValue(CommitMetadata.TOPIC_KEY))) {
                 foreignSpans.put(
                         partition,
                         new Span(offset, metadata.isFinal() ? Math.min(logEndOffset, commit.offset()) : logEndOffset));
@@ -144,18 +147,19 @@ public final class GroupSeeker {
         check.requireNoOverwrittenIncrement(appliedSpans);
     }
 
-    /** With a commit, a consumer whose token has other streams exits instead of starting at offset 0. */
-    private static void createMissingCommits(
-            KafkaGroup group, Map<TopicPartition, Long> offsets, Map<TopicPartition, OffsetAndMetadata> commits) {
-        Map<TopicPartition, OffsetAndMetadata> missing = offsets.entrySet().stream()
-                .filter(entry -> commits.get(entry.getKey()) == null)
-                .collect(Collectors.toMap(Map.Entry::getKey, entry -> new OffsetAndMetadata(entry.getValue())));
-        if (!missing.isEmpty()) {
+    /** Makes a consumer whose token has other streams exit, instead of ignoring the seek. */
+    private void claimCommits(KafkaGroup group, Map<TopicPartition, Long> offsets, Map<TopicPartition, OffsetAndMetadata> commits) {
+        Map<TopicPartition, OffsetAndMetadata> claims = new HashMap<>();
+        offsets.forEach((partition, offset) -> {
+            OffsetAndMetadata commit = commits.get(partition);
+            if (commit == null || CommitMetadata.of(commit).isFromOtherNamespace(namespace)) {
+                claims.put(partition, new OffsetAndMetadata(offset, CommitMetadata.formatText(group.topics, partition.topic(), namespace)));
+            }
+        });
+        if (!claims.isEmpty()) {
             TopicBinding.awaitResult(
-                    () -> group.admin
-                            .alterConsumerGroupOffsets(group.groupId, missing)
-                            .all(),
-                    "cannot commit the first offsets of group " + group.groupId);
+                    () -> group.admin.alterConsumerGroupOffsets(group.groupId, claims).all(),
+                    "cannot commit the new offsets of group " + group.groupId);
         }
     }
 
@@ -235,24 +239,13 @@ public final class GroupSeeker {
 
     private <T> T runOnStoppedGroup(Function<KafkaGroup, T> action) throws IOException {
         try (KafkaGroup group = new KafkaGroup(settings, true)) {
-            if (hasMembers(group)) {
+            if (group.hasMembers()) {
                 throw new IllegalArgumentException("group " + group.groupId + " has running consumers; stop them"
                         + " first. A killed one stays a member for its session.timeout.ms, 45 s by default");
             }
             return action.apply(group);
         } catch (KafkaException e) {
             throw KafkaGroup.translateFailure(e);
-        }
-    }
-
-    private static boolean hasMembers(KafkaGroup group) {
-        try {
-            return !group.describeGroup().members().isEmpty();
-        } catch (KafkaException e) {
-            if (e.getCause() instanceof GroupIdNotFoundException) {
-                return false;
-            }
-            throw e;
         }
     }
 

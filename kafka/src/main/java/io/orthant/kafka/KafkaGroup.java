@@ -14,6 +14,7 @@ import org.apache.kafka.clients.consumer.ConsumerConfig;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.GroupIdNotFoundException;
 
 /** A consumer group and its topics, as seen from outside the group. Its queries block, and any thread may call them. */
 final class KafkaGroup implements AutoCloseable {
@@ -87,6 +88,17 @@ final class KafkaGroup implements AutoCloseable {
     String formatSeekCommand(TopicPartition partition) {
         return "orthant ingest seek --group " + groupId + " --topic " + partition.topic() + " --partition "
                 + partition.partition();
+    }
+
+    boolean hasMembers() {
+        try {
+            return !describeGroup().members().isEmpty();
+        } catch (KafkaException e) {
+            if (e.getCause() instanceof GroupIdNotFoundException) {
+                return false;
+            }
+            throw e;
+        }
     }
 
     ConsumerGroupDescription describeGroup() {

@@ -91,6 +91,7 @@ public final class KafkaIngest {
     private final PartitionWriter.Services writerServices;
     private final StartResolver resolver;
     private final StreamLoader loader;
+    private final String mappingHash;
     private final OffsetPublisher publisher;
     private final GrowthBarriers barriers;
     private final Metric closedConnectionCount;
@@ -145,9 +146,11 @@ public final class KafkaIngest {
                 settings,
                 group,
                 new GroupMigration(
-                        settings, group, client, validator, Objects.requireNonNullElse(identity.tagPrefix(), "")));
+                        settings, group, client, validator, Objects.requireNonNullElse(identity.tagPrefix(), "")),
+                identity.namespace());
         loader = new StreamLoader(group, sender, resolver);
-        publisher = new OffsetPublisher(consumer, topics, sender, writers);
+        mappingHash = MappingCheck.computeHash(columns);
+        publisher = new OffsetPublisher(consumer, topics, sender, identity.namespace(), mappingHash, writers);
         barriers = new GrowthBarriers(new BarrierPlanner(group, decoder), group, sender, writers);
     }
 
@@ -186,6 +189,7 @@ public final class KafkaIngest {
         try (deadLetters;
                 group;
                 consumer) {
+            MappingCheck.requireSameMapping(group, settings.group().topics(), mappingHash);
             consumer.subscribe(settings.group().topics(), new RebalanceListener());
             long pairCount = runLoop();
             publisher.commitSync();

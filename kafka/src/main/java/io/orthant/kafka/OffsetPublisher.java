@@ -43,6 +43,8 @@ final class OffsetPublisher {
     private final Consumer<?, ?> consumer;
     private final TopicBinding topics;
     private final StreamSender sender;
+    private final @Nullable String namespace;
+    private final String mappingHash;
     private final Map<TopicPartition, PartitionWriter> writers;
     private @Nullable Advance advance;
     private long checkNanos = System.nanoTime();
@@ -56,10 +58,14 @@ final class OffsetPublisher {
             Consumer<?, ?> consumer,
             TopicBinding topics,
             StreamSender sender,
+            @Nullable String namespace,
+            String mappingHash,
             Map<TopicPartition, PartitionWriter> writers) {
         this.consumer = consumer;
         this.topics = topics;
         this.sender = sender;
+        this.namespace = namespace;
+        this.mappingHash = mappingHash;
         this.writers = writers;
     }
 
@@ -152,10 +158,8 @@ final class OffsetPublisher {
         writers.forEach((partition, writer) -> offsets.put(
                 partition,
                 writer.getStoredPosition()
-                        .toKafkaOffset(CommitMetadata.formatText(
-                                topics.getTopicId(partition.topic()),
-                                topics.getKafkaClusterId(),
-                                isExiting && writer.hasUniformOffset()))));
+                        .toKafkaOffset(CommitMetadata.formatText(topics, partition.topic(), namespace)
+                                + CommitMetadata.formatState(isExiting && writer.hasUniformOffset(), mappingHash))));
         return offsets;
     }
 }

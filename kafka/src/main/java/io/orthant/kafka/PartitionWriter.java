@@ -322,6 +322,13 @@ final class PartitionWriter {
                 }
             }
         }
+        // A node withholds the pairs from a token that may not read user IDs.
+        remainingCounts.entrySet().stream()
+                .filter(remaining -> remaining.getValue() > 0)
+                .map(remaining -> remaining.getKey().tag())
+                .distinct()
+                .forEach(tag -> runReport(() -> services.validator()
+                        .reportOverflow(partition, tag, acknowledgedPosition.offset(), batch.getLast().position().offset())));
     }
 
     private void runReport(Runnable report) {

@@ -1,5 +1,6 @@
 package io.orthant.kafka;
 
+import io.orthant.bitmap.expression.TagNames;
 import io.orthant.client.api.Overflow;
 import io.orthant.client.api.Update;
 import io.orthant.server.replica.streams.OverflowMarker;
@@ -63,11 +64,28 @@ final class RecordValidator {
 
     /** Reports an overflow of which only the offsets of its request are known. */
     void reportOverflow(TopicPartition partition, OverflowMarker marker) {
-        String cause = "an increment of the records from this offset to " + (marker.endOffset() - 1)
-                + " was not applied, since its sum would reach 10^12, and the consumer ended before it had confirmed"
-                + " the report; all other increments are applied";
         reportOverflow(
-                new DeadLetterFile.Entry(partition.topic(), partition.partition(), marker.firstOffset(), cause, null));
+                partition,
+                "an increment",
+                marker.firstOffset(),
+                marker.endOffset(),
+                "the process that sent them has not confirmed the report");
+    }
+
+    /** Reports overflows in {@code tag} whose users the response does not name. */
+    void reportOverflow(TopicPartition partition, String tag, long firstOffset, long endOffset) {
+        reportOverflow(
+                partition,
+                "at least one increment in tag " + TagNames.describe(tag),
+                firstOffset,
+                endOffset,
+                "the response does not name its user");
+    }
+
+    private void reportOverflow(TopicPartition partition, String subject, long firstOffset, long endOffset, String reason) {
+        String cause = subject + " of the records from this offset to " + (endOffset - 1)
+                + " was not applied, since its sum would reach 10^12, and " + reason + "; all other increments are applied";
+        reportOverflow(new DeadLetterFile.Entry(partition.topic(), partition.partition(), firstOffset, cause, null));
     }
 
     private synchronized void reportOverflow(DeadLetterFile.Entry entry) {

@@ -51,11 +51,13 @@ final class StartResolver {
     private final KafkaIngest.Settings settings;
     private final KafkaGroup group;
     private final GroupMigration migration;
+    private final @Nullable String namespace;
 
-    StartResolver(KafkaIngest.Settings settings, KafkaGroup group, GroupMigration migration) {
+    StartResolver(KafkaIngest.Settings settings, KafkaGroup group, GroupMigration migration, @Nullable String namespace) {
         this.settings = settings;
         this.group = group;
         this.migration = migration;
+        this.namespace = namespace;
     }
 
     /** @param streams must have been read after {@code commit}, which follows the creation of a stream */
@@ -68,6 +70,12 @@ final class StartResolver {
         PositionMap positions = streams.getOrDefault(stream, PositionMap.ABSENT);
         long epoch = Math.max(FIRST_EPOCH, positions.getMaxEpoch());
         requireOneEpoch(partition, positions, epoch);
+        if (positions.getMaxEpoch() > 0 && CommitMetadata.of(filterCommit(partition, commit)).isFromOtherNamespace(namespace)) {
+            throw new KafkaException("group " + group.groupId + " was last run or moved in " + partition
+                    + " with a token that has other streams, so this token's offset " + positions.getMinOffset()
+                    + " may be outdated. With this token, choose the position with " + group.formatSeekCommand(partition)
+                    + " and --to-group-offsets or another position; omit --partition to move all");
+        }
         List<StreamChange> creation = List.of();
         if (positions.listPositions().contains(StreamPosition.ABSENT)) {
             StreamPosition origin = findOrigin(partition, filterCommit(partition, commit), cursor, positions)

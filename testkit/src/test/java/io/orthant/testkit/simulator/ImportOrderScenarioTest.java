@@ -2,15 +2,19 @@ package io.orthant.testkit.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.orthant.bitmap.Decimals;
 import io.orthant.bitmap.IdInterval;
 import io.orthant.bitmap.expression.TagSet;
 import io.orthant.bitmap.ids.IdSet;
+import io.orthant.bitmap.ids.IdValues;
 import io.orthant.bitmap.ids.UpdateBatch;
 import io.orthant.client.ErrorCode;
 import io.orthant.client.OrthantException;
+import io.orthant.server.ExpectedToFail;
 import io.orthant.server.coordinator.read.context.ReadOptions;
 import io.orthant.server.coordinator.tags.TagCoordinator;
 import io.orthant.server.coordinator.tags.TagReplacement;
+import io.orthant.server.coordinator.write.WithOverflows;
 import io.orthant.server.coordinator.write.WriteCoordinator;
 import io.orthant.server.coordinator.write.protocol.WriteOptions;
 import io.orthant.server.replica.range.ImportLanes;
@@ -125,6 +129,32 @@ class ImportOrderScenarioTest {
         assertThat(awaitOutcome(writes.update(ADD, new WriteOptions("loader/import-3", 5, Scenario.TIMEOUT))))
                 .isEqualTo(SUCCESS);
         assertThat(awaitOutcome(writes.importBatch(ADD, 3, createOptions(0)))).isEqualTo(SUCCESS);
+    }
+
+    @Test
+    @ExpectedToFail(reason = "such a record equals that of an import of release 0.2.0", message = "CONFLICT")
+    void clientWithTheNameAndTheRemainderOfALegacyLaneDoesNotFenceAnImport() {
+        awaitOutcome(writes.update(ADD, new WriteOptions("loader/import-3", 3, Scenario.TIMEOUT)));
+        assertThat(awaitOutcome(writes.importBatch(ADD, 3, createOptions(0)))).isEqualTo(SUCCESS);
+    }
+
+    @Test
+    @ExpectedToFail(reason = "an overflow is judged by the replaced value alone", message = "applied or reported")
+    void incrementDuringAReplaceIsAppliedOrReported() {
+        long largest = 999_999_999_999L * Decimals.ONE;
+        TagCoordinator tags = scenario.getEndpoint().findCore().getTagOperations();
+        TagReplacement replacement = scenario.simulation.awaitResult(tags.beginReplacement(TagSet.ofName("imported"), createOptions(1)));
+        WithOverflows<Long> reply = scenario.simulation.awaitResult(writes.updateValues(
+                createValueBatch(UpdateBatch.Kind.INCREMENT, Decimals.ONE), new WriteOptions("shop", 1, Scenario.TIMEOUT)));
+        Object outcome = awaitOutcome(replacement
+                .addMembers(createValueBatch(UpdateBatch.Kind.PUT, largest))
+                .thenCompose(_ -> replacement.commit()));
+
+        assertThat(!reply.overflows().isEmpty() || !outcome.equals(SUCCESS)).as("applied or reported").isTrue();
+    }
+
+    private static UpdateBatch createValueBatch(UpdateBatch.Kind kind, long millionths) {
+        return new UpdateBatch.Builder().appendValues(kind, "imported", new IdValues(IdSet.of(1), new long[] {millionths})).build();
     }
 
     private long countImportedUsers() {

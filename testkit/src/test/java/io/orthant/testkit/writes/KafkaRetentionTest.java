@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.orthant.server.ExpectedToFail;
 import io.orthant.testkit.cluster.Waits;
 import java.time.Duration;
 import java.util.List;
@@ -105,6 +106,29 @@ class KafkaRetentionTest extends KafkaTestBase {
         new Ingest(topic).allowCompaction().runToEnd();
         broker.produceAdds(topic, 1, 2);
         assertThat(ingestToEnd(topic)).isOne();
+    }
+
+    @Test
+    @ExpectedToFail(reason = "gaps from a compaction look like transaction markers", message = "Expecting code to raise a throwable")
+    void compactionIsReportedIfNoProcessHasSeenItsPolicy() throws Exception {
+        String topic = "unseen_compaction";
+        broker.createTopic(new NewTopic(topic, 1, (short) 1)
+                .configs(Map.of("cleanup.policy", "compact", "min.cleanable.dirty.ratio", "0", "segment.ms", "1")));
+        long firstTimestamp = System.currentTimeMillis() - 1000;
+        try (KafkaProducer<byte[], byte[]> producer = new KafkaProducer<>(
+                Map.of("bootstrap.servers", broker.address), new ByteArraySerializer(), new ByteArraySerializer())) {
+            for (int index = 0; index < 3; index++) {
+                byte[] value = ("{\"op\":\"add\",\"tag\":\"unseen:" + index + "\",\"user_id\":1}").getBytes(UTF_8);
+                producer.send(new ProducerRecord<>(topic, 0, firstTimestamp + 100L * index, new byte[1], value)).get();
+            }
+        }
+        Waits.waitUntil(
+                "the first record is compacted",
+                Duration.ofMinutes(1),
+                () -> broker.searchOffset(new TopicPartition(topic, 0), 0) != 0);
+        setCleanupPolicy(topic, "delete");
+
+        assertThatThrownBy(() -> ingestToEnd(topic));
     }
 
     private static void setCleanupPolicy(String topic, String policy) throws Exception {

@@ -1,6 +1,7 @@
 package io.orthant.testkit.writes;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.orthant.cli.cluster.LocalCluster;
 import io.orthant.cli.cluster.LocalClusterOptions;
@@ -8,6 +9,7 @@ import io.orthant.client.OrthantClient;
 import io.orthant.client.api.Group;
 import io.orthant.client.api.QueryOptions;
 import io.orthant.client.api.Update;
+import io.orthant.kafka.GroupSeeker.Target;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -94,6 +96,29 @@ class KafkaRightsTest extends KafkaTestBase {
         }
 
         assertThat(admin.count("first_prefix == 3")).isOne();
+    }
+
+    @Test
+    void earlierTokenDoesNotRepeatWhatALaterOneHasApplied() throws Exception {
+        String topic = "earlier_token";
+        String increment = "{'op':'increment','tag':'earlier_token','user_id':8,'value':1}";
+        produceRecords(topic, increment);
+        setGroup(topic, List.of(topic), true);
+        Ingest earlier = new Ingest(topic).withClient(admin);
+        earlier.runToEnd();
+        try (OrthantClient member = createMember(topic)) {
+            Ingest later = new Ingest(topic).withClient(member);
+            later.createSeeker().seekGroup(List.of(), new Target.GroupOffset(), false);
+            appendRecords(topic, increment);
+            later.runToEnd();
+        }
+        appendRecords(topic, increment);
+
+        assertThatThrownBy(earlier::runToEnd).hasMessageContainingAll("a token that has other streams", "--to-group-offsets");
+
+        earlier.createSeeker().seekGroup(List.of(), new Target.GroupOffset(), false);
+        earlier.runToEnd();
+        assertThat(admin.count("earlier_token == 3")).isOne();
     }
 
     private static void setGroup(String name, List<String> writePrefixes, boolean allowsNewUsers) {

@@ -16,7 +16,6 @@ import io.orthant.kafka.GroupSeeker.Target;
 import io.orthant.kafka.GroupSettings;
 import io.orthant.kafka.KafkaIngest;
 import io.orthant.kafka.StreamSender;
-import io.orthant.server.ingest.batch.IdScheme;
 import io.orthant.testkit.cluster.TestCluster;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -146,7 +145,7 @@ abstract class KafkaTestBase {
         }
 
         GroupSeeker createSeeker() {
-            return new GroupSeeker(createGroupSettings(), IdScheme.of(target.getIdType()), sender);
+            return new GroupSeeker(createGroupSettings(), target, sender);
         }
 
         long runToEnd() throws IOException {

@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.orthant.client.ErrorCode;
 import io.orthant.client.OrthantException;
+import io.orthant.client.api.Overflow;
 import io.orthant.client.api.RowRules;
+import io.orthant.client.api.StreamsResponse;
 import io.orthant.client.api.TableColumns;
 import io.orthant.client.api.Update;
 import io.orthant.kafka.GroupSeeker.Target;
@@ -157,6 +159,16 @@ class KafkaValuesTest extends KafkaTestBase {
                 .singleElement()
                 .asString()
                 .contains("\"offset\":1", "from this offset to 1 was not applied");
+    }
+
+    @Test
+    void overflowWithoutItsPairIsReportedByOffsets() throws Exception {
+        String topic = "withheld_overflow";
+        produceRecords(topic, "{'op':'increment','tag':'withheld_overflow','user_id':12,'value':1}");
+
+        assertThatThrownBy(() -> ingestToEnd(topic, interceptUpdates((changes, updates) -> client.changeStreamsAsync(changes, updates)
+                        .thenApply(response -> new StreamsResponse(response.segments(), List.of(new Overflow(topic, "", "0")))))))
+                .hasMessageContainingAll("at offset 0", "at least one increment in tag");
     }
 
     @Test

@@ -8,7 +8,6 @@ import io.orthant.kafka.GroupSeeker;
 import io.orthant.kafka.GroupSeeker.Target;
 import io.orthant.kafka.GroupSettings;
 import io.orthant.kafka.KafkaIngest;
-import io.orthant.server.ingest.batch.IdScheme;
 import java.io.IOException;
 import java.io.StringReader;
 import java.nio.file.Path;
@@ -229,7 +228,7 @@ public final class IngestCommand {
             GroupSettings settings = group.createSettings(topics);
             try (OrthantClient client = connection.connect()) {
                 GroupSeeker seeker =
-                        new GroupSeeker(settings, IdScheme.of(client.getIdType()), client::changeStreamsAsync);
+                        new GroupSeeker(settings, client, client::changeStreamsAsync);
                 if (action.isDeletion) {
                     System.out.println("Deleted the positions in " + seeker.deleteGroup() + " partitions.");
                 } else {

@@ -1,22 +1,26 @@
 package io.orthant.server.http.endpoint;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.orthant.client.api.CreatedToken;
+import io.orthant.client.api.Json;
 import io.orthant.client.api.RevocationResponse;
 import io.orthant.server.coordinator.write.protocol.TagScope;
-import io.orthant.server.http.exchange.Endpoint;
 import io.orthant.server.http.exchange.Endpoint.Execution;
 import io.orthant.server.http.exchange.Endpoint.Input;
+import io.orthant.server.http.exchange.Endpoint;
 import io.orthant.server.http.parameter.AccessFields;
 import io.orthant.server.http.parameter.Fields;
 import io.orthant.server.http.parameter.Parameters;
 import io.orthant.server.placement.cluster.ClusterAdmin;
 import io.orthant.server.placement.cluster.CommandOptions;
+import io.orthant.server.security.Principal;
 import io.orthant.server.security.Role;
 import io.orthant.server.security.TokenRegistry;
 import io.orthant.server.security.TokenRights;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 
@@ -47,7 +51,7 @@ public final class TokenEndpoints {
                         Input.QUERY_STRING,
                         List.of(),
                         Execution.INLINE,
-                        request -> CompletableFuture.completedFuture(request.getPrincipal())),
+                        request -> CompletableFuture.completedFuture(describeIdentity(Objects.requireNonNull(request.getPrincipal())))),
                 Endpoint.ofApi(
                         "/admin/tokens",
                         Role.ADMIN,
@@ -66,6 +70,10 @@ public final class TokenEndpoints {
                         AccessFields.GROUPS,
                         AccessFields.EXPIRES_IN_SECONDS),
                 ClusterEndpoints.createFencedCommand(admin, "tokens/revoke", this::revokeToken, Fields.NAME));
+    }
+
+    private static ObjectNode describeIdentity(Principal principal) {
+        return Json.MAPPER.<ObjectNode>valueToTree(principal).put("namespace", principal.toWriteScope().getNamespace());
     }
 
     private CompletableFuture<?> createToken(Parameters parameters, CommandOptions options) {

@@ -71,7 +71,8 @@ public record WriteResult(long count, List<byte[]> payloads, boolean hasAcknowle
     /** Returns the API error of a result that has failures. */
     public OrthantException toException(WriteOptions options) {
         // Only if nothing else failed: a consumer that replays a log relies on all other parts being durable.
-        if (failures.stream().allMatch(failure -> failure.cause() == Cause.STALE_SEQUENCE)) {
+        boolean isStale = failures.stream().allMatch(failure -> failure.cause() == Cause.STALE_SEQUENCE);
+        if (isStale && !hasAcknowledgedPart) {
             return options.createStaleSequenceError();
         }
         if (isOverloaded()) {
@@ -88,6 +89,13 @@ public record WriteResult(long count, List<byte[]> payloads, boolean hasAcknowle
                 .toList();
         String location =
                 IdInterval.describeAll(failures.stream().map(Failure::interval).toList()) + PARTLY_DURABLE_CLAUSE;
+        if (isStale) {
+            return new OrthantException(
+                    ErrorCode.CONFLICT,
+                    "sequence " + options.sequence() + " is stale in only some ranges. If earlier attempts did not apply there,"
+                            + " send only their users with a higher sequence. Refused for IDs " + location,
+                    failedRanges);
+        }
         if (hasCause(Cause.PRODUCER_LIMIT)) {
             return new OrthantException(
                     ErrorCode.LIMIT_EXCEEDED,
