@@ -2185,6 +2185,7 @@ components:
         groups: { $ref: "#/components/schemas/Names" }
         expires_at: { type: string, format: date-time }
         limits: { $ref: "#/components/schemas/GroupLimits" }
+        namespace: { type: string, description: "Only from `/v1/identity`. Equal for the tokens that share producer IDs and streams." }
     GroupLimits:
       description: What follows from all groups of the caller. An absent field means no limit.
       type: object

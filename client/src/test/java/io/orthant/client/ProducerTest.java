@@ -38,7 +38,8 @@ class ProducerTest {
     @Test
     void refusedUpdateQueuesNoUser() {
         List<Update> sent = new CopyOnWriteArrayList<>();
-        try (Producer producer = new Producer((laneIndex, updates, cancellation) -> CompletableFuture.completedFuture(sent.addAll(updates)), 1, 50)) {
+        try (Producer producer = new Producer(
+                (laneIndex, updates, cancellation) -> CompletableFuture.completedFuture(sent.addAll(updates)), 1, 50)) {
             Update update = Update.increment("n", List.of("first", " second"), List.of(BigDecimal.ONE, BigDecimal.ONE));
             assertThatThrownBy(() -> producer.send(update)).isInstanceOf(IllegalArgumentException.class);
         }

@@ -124,7 +124,9 @@ public final class GroupSeeker {
             }
             if (commit != null
                     && (positions == null || metadata.isFromOtherNamespace(namespace))
-                    && group.topics.getTopicId(partition.topic()).equals(metadata.findValue(CommitMetadata.TOPIC_KEY))) {
+                    && group.topics
+                            .getTopicId(partition.topic())
+                            .equals(metadata.findValue(CommitMetadata.TOPIC_KEY))) {
                 foreignSpans.put(
                         partition,
                         new Span(offset, metadata.isFinal() ? Math.min(logEndOffset, commit.offset()) : logEndOffset));
@@ -148,17 +150,23 @@ public final class GroupSeeker {
     }
 
     /** Makes a consumer whose token has other streams exit, instead of ignoring the seek. */
-    private void claimCommits(KafkaGroup group, Map<TopicPartition, Long> offsets, Map<TopicPartition, OffsetAndMetadata> commits) {
+    private void claimCommits(
+            KafkaGroup group, Map<TopicPartition, Long> offsets, Map<TopicPartition, OffsetAndMetadata> commits) {
         Map<TopicPartition, OffsetAndMetadata> claims = new HashMap<>();
         offsets.forEach((partition, offset) -> {
             OffsetAndMetadata commit = commits.get(partition);
             if (commit == null || CommitMetadata.of(commit).isFromOtherNamespace(namespace)) {
-                claims.put(partition, new OffsetAndMetadata(offset, CommitMetadata.formatText(group.topics, partition.topic(), namespace)));
+                claims.put(
+                        partition,
+                        new OffsetAndMetadata(
+                                offset, CommitMetadata.formatText(group.topics, partition.topic(), namespace)));
             }
         });
         if (!claims.isEmpty()) {
             TopicBinding.awaitResult(
-                    () -> group.admin.alterConsumerGroupOffsets(group.groupId, claims).all(),
+                    () -> group.admin
+                            .alterConsumerGroupOffsets(group.groupId, claims)
+                            .all(),
                     "cannot commit the new offsets of group " + group.groupId);
         }
     }

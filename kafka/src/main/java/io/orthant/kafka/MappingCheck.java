@@ -14,7 +14,9 @@ final class MappingCheck {
 
     /** {@code columns} must hold the time zone if they need one. */
     static String computeHash(TableColumns columns) {
-        return UUID.nameUUIDFromBytes(Json.MAPPER.valueToTree(columns).toString().getBytes(StandardCharsets.UTF_8)).toString();
+        return UUID.nameUUIDFromBytes(
+                        Json.MAPPER.valueToTree(columns).toString().getBytes(StandardCharsets.UTF_8))
+                .toString();
     }
 
     static void requireSameMapping(KafkaGroup group, List<String> topics, String mappingHash) {
@@ -26,9 +28,10 @@ final class MappingCheck {
                 .toList();
         if (group.fetchCommits(partitions).values().stream()
                 .anyMatch(commit -> CommitMetadata.of(commit).differsFrom(CommitMetadata.MAPPING_KEY, mappingHash))) {
-            throw new KafkaException("the running processes of group " + group.groupId + " have other options for their columns, or"
-                    + " have read another time zone, so equal records would give different tags; use the same options, or stop them"
-                    + " first. A killed one stays a member for its session.timeout.ms, 45 s by default");
+            throw new KafkaException(
+                    "the running processes of group " + group.groupId + " have other options for their columns, or"
+                            + " have read another time zone, so equal records would give different tags; use the same options, or stop them"
+                            + " first. A killed one stays a member for its session.timeout.ms, 45 s by default");
         }
     }
 }

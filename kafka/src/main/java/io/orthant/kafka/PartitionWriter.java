@@ -328,7 +328,11 @@ final class PartitionWriter {
                 .map(remaining -> remaining.getKey().tag())
                 .distinct()
                 .forEach(tag -> runReport(() -> services.validator()
-                        .reportOverflow(partition, tag, acknowledgedPosition.offset(), batch.getLast().position().offset())));
+                        .reportOverflow(
+                                partition,
+                                tag,
+                                acknowledgedPosition.offset(),
+                                batch.getLast().position().offset())));
     }
 
     private void runReport(Runnable report) {

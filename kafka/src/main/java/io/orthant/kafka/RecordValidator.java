@@ -82,9 +82,11 @@ final class RecordValidator {
                 "the response does not name its user");
     }
 
-    private void reportOverflow(TopicPartition partition, String subject, long firstOffset, long endOffset, String reason) {
+    private void reportOverflow(
+            TopicPartition partition, String subject, long firstOffset, long endOffset, String reason) {
         String cause = subject + " of the records from this offset to " + (endOffset - 1)
-                + " was not applied, since its sum would reach 10^12, and " + reason + "; all other increments are applied";
+                + " was not applied, since its sum would reach 10^12, and " + reason
+                + "; all other increments are applied";
         reportOverflow(new DeadLetterFile.Entry(partition.topic(), partition.partition(), firstOffset, cause, null));
     }
 

@@ -53,7 +53,8 @@ final class StartResolver {
     private final GroupMigration migration;
     private final @Nullable String namespace;
 
-    StartResolver(KafkaIngest.Settings settings, KafkaGroup group, GroupMigration migration, @Nullable String namespace) {
+    StartResolver(
+            KafkaIngest.Settings settings, KafkaGroup group, GroupMigration migration, @Nullable String namespace) {
         this.settings = settings;
         this.group = group;
         this.migration = migration;
@@ -70,10 +71,12 @@ final class StartResolver {
         PositionMap positions = streams.getOrDefault(stream, PositionMap.ABSENT);
         long epoch = Math.max(FIRST_EPOCH, positions.getMaxEpoch());
         requireOneEpoch(partition, positions, epoch);
-        if (positions.getMaxEpoch() > 0 && CommitMetadata.of(filterCommit(partition, commit)).isFromOtherNamespace(namespace)) {
+        if (positions.getMaxEpoch() > 0
+                && CommitMetadata.of(filterCommit(partition, commit)).isFromOtherNamespace(namespace)) {
             throw new KafkaException("group " + group.groupId + " was last run or moved in " + partition
                     + " with a token that has other streams, so this token's offset " + positions.getMinOffset()
-                    + " may be outdated. With this token, choose the position with " + group.formatSeekCommand(partition)
+                    + " may be outdated. With this token, choose the position with "
+                    + group.formatSeekCommand(partition)
                     + " and --to-group-offsets or another position; omit --partition to move all");
         }
         List<StreamChange> creation = List.of();

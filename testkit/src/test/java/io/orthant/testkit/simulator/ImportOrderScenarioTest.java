@@ -143,18 +143,24 @@ class ImportOrderScenarioTest {
     void incrementDuringAReplaceIsAppliedOrReported() {
         long largest = 999_999_999_999L * Decimals.ONE;
         TagCoordinator tags = scenario.getEndpoint().findCore().getTagOperations();
-        TagReplacement replacement = scenario.simulation.awaitResult(tags.beginReplacement(TagSet.ofName("imported"), createOptions(1)));
+        TagReplacement replacement =
+                scenario.simulation.awaitResult(tags.beginReplacement(TagSet.ofName("imported"), createOptions(1)));
         WithOverflows<Long> reply = scenario.simulation.awaitResult(writes.updateValues(
-                createValueBatch(UpdateBatch.Kind.INCREMENT, Decimals.ONE), new WriteOptions("shop", 1, Scenario.TIMEOUT)));
+                createValueBatch(UpdateBatch.Kind.INCREMENT, Decimals.ONE),
+                new WriteOptions("shop", 1, Scenario.TIMEOUT)));
         Object outcome = awaitOutcome(replacement
                 .addMembers(createValueBatch(UpdateBatch.Kind.PUT, largest))
                 .thenCompose(_ -> replacement.commit()));
 
-        assertThat(!reply.overflows().isEmpty() || !outcome.equals(SUCCESS)).as("applied or reported").isTrue();
+        assertThat(!reply.overflows().isEmpty() || !outcome.equals(SUCCESS))
+                .as("applied or reported")
+                .isTrue();
     }
 
     private static UpdateBatch createValueBatch(UpdateBatch.Kind kind, long millionths) {
-        return new UpdateBatch.Builder().appendValues(kind, "imported", new IdValues(IdSet.of(1), new long[] {millionths})).build();
+        return new UpdateBatch.Builder()
+                .appendValues(kind, "imported", new IdValues(IdSet.of(1), new long[] {millionths}))
+                .build();
     }
 
     private long countImportedUsers() {

@@ -109,7 +109,9 @@ class KafkaRetentionTest extends KafkaTestBase {
     }
 
     @Test
-    @ExpectedToFail(reason = "gaps from a compaction look like transaction markers", message = "Expecting code to raise a throwable")
+    @ExpectedToFail(
+            reason = "gaps from a compaction look like transaction markers",
+            message = "Expecting code to raise a throwable")
     void compactionIsReportedIfNoProcessHasSeenItsPolicy() throws Exception {
         String topic = "unseen_compaction";
         broker.createTopic(new NewTopic(topic, 1, (short) 1)
@@ -119,7 +121,8 @@ class KafkaRetentionTest extends KafkaTestBase {
                 Map.of("bootstrap.servers", broker.address), new ByteArraySerializer(), new ByteArraySerializer())) {
             for (int index = 0; index < 3; index++) {
                 byte[] value = ("{\"op\":\"add\",\"tag\":\"unseen:" + index + "\",\"user_id\":1}").getBytes(UTF_8);
-                producer.send(new ProducerRecord<>(topic, 0, firstTimestamp + 100L * index, new byte[1], value)).get();
+                producer.send(new ProducerRecord<>(topic, 0, firstTimestamp + 100L * index, new byte[1], value))
+                        .get();
             }
         }
         Waits.waitUntil(

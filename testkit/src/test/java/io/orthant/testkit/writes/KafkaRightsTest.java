@@ -114,7 +114,8 @@ class KafkaRightsTest extends KafkaTestBase {
         }
         appendRecords(topic, increment);
 
-        assertThatThrownBy(earlier::runToEnd).hasMessageContainingAll("a token that has other streams", "--to-group-offsets");
+        assertThatThrownBy(earlier::runToEnd)
+                .hasMessageContainingAll("a token that has other streams", "--to-group-offsets");
 
         earlier.createSeeker().seekGroup(List.of(), new Target.GroupOffset(), false);
         earlier.runToEnd();

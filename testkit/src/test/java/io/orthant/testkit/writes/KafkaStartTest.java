@@ -19,8 +19,10 @@ class KafkaStartTest extends KafkaTestBase {
     void processWithOtherColumnsJoinsOnlyAStoppedGroup() throws Exception {
         String topic = "other_columns";
         produceRecords(topic, "{'user_id':51,'amount':2}");
-        Ingest counting = new Ingest(topic).withColumns(TableColumns.DEFAULT.withRules(RowRules.ofEvents(topic, null, true)));
-        Ingest summing = new Ingest(topic).withColumns(TableColumns.DEFAULT.withRules(RowRules.ofEvents(topic, "amount", false)));
+        Ingest counting =
+                new Ingest(topic).withColumns(TableColumns.DEFAULT.withRules(RowRules.ofEvents(topic, null, true)));
+        Ingest summing = new Ingest(topic)
+                .withColumns(TableColumns.DEFAULT.withRules(RowRules.ofEvents(topic, "amount", false)));
 
         try (RunningIngest _ = counting.startThread(false)) {
             broker.awaitCommittedOffsets(topic, 1);
@@ -38,7 +40,8 @@ class KafkaStartTest extends KafkaTestBase {
         broker.createTopic(topic, 1);
         broker.produceAdds(topic, 0, 1);
         try (LocalCluster target = startCluster(directory, options -> options);
-                OrthantClient writer = target.createClientBuilder().retries(false).build()) {
+                OrthantClient writer =
+                        target.createClientBuilder().retries(false).build()) {
             target.killNode("n1");
             FutureTask<Long> run = new FutureTask<>(new Ingest(topic).withClient(writer)::runToEnd);
             Thread.ofPlatform().start(run);

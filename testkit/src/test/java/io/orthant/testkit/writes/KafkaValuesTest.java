@@ -166,8 +166,11 @@ class KafkaValuesTest extends KafkaTestBase {
         String topic = "withheld_overflow";
         produceRecords(topic, "{'op':'increment','tag':'withheld_overflow','user_id':12,'value':1}");
 
-        assertThatThrownBy(() -> ingestToEnd(topic, interceptUpdates((changes, updates) -> client.changeStreamsAsync(changes, updates)
-                        .thenApply(response -> new StreamsResponse(response.segments(), List.of(new Overflow(topic, "", "0")))))))
+        assertThatThrownBy(() -> ingestToEnd(
+                        topic,
+                        interceptUpdates((changes, updates) -> client.changeStreamsAsync(changes, updates)
+                                .thenApply(response -> new StreamsResponse(
+                                        response.segments(), List.of(new Overflow(topic, "", "0")))))))
                 .hasMessageContainingAll("at offset 0", "at least one increment in tag");
     }
 

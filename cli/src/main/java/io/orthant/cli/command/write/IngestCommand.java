@@ -227,8 +227,7 @@ public final class IngestCommand {
             }
             GroupSettings settings = group.createSettings(topics);
             try (OrthantClient client = connection.connect()) {
-                GroupSeeker seeker =
-                        new GroupSeeker(settings, client, client::changeStreamsAsync);
+                GroupSeeker seeker = new GroupSeeker(settings, client, client::changeStreamsAsync);
                 if (action.isDeletion) {
                     System.out.println("Deleted the positions in " + seeker.deleteGroup() + " partitions.");
                 } else {

@@ -5,9 +5,9 @@ import io.orthant.client.api.CreatedToken;
 import io.orthant.client.api.Json;
 import io.orthant.client.api.RevocationResponse;
 import io.orthant.server.coordinator.write.protocol.TagScope;
+import io.orthant.server.http.exchange.Endpoint;
 import io.orthant.server.http.exchange.Endpoint.Execution;
 import io.orthant.server.http.exchange.Endpoint.Input;
-import io.orthant.server.http.exchange.Endpoint;
 import io.orthant.server.http.parameter.AccessFields;
 import io.orthant.server.http.parameter.Fields;
 import io.orthant.server.http.parameter.Parameters;
@@ -51,7 +51,8 @@ public final class TokenEndpoints {
                         Input.QUERY_STRING,
                         List.of(),
                         Execution.INLINE,
-                        request -> CompletableFuture.completedFuture(describeIdentity(Objects.requireNonNull(request.getPrincipal())))),
+                        request -> CompletableFuture.completedFuture(
+                                describeIdentity(Objects.requireNonNull(request.getPrincipal())))),
                 Endpoint.ofApi(
                         "/admin/tokens",
                         Role.ADMIN,
@@ -73,7 +74,9 @@ public final class TokenEndpoints {
     }
 
     private static ObjectNode describeIdentity(Principal principal) {
-        return Json.MAPPER.<ObjectNode>valueToTree(principal).put("namespace", principal.toWriteScope().getNamespace());
+        return Json.MAPPER
+                .<ObjectNode>valueToTree(principal)
+                .put("namespace", principal.toWriteScope().getNamespace());
     }
 
     private CompletableFuture<?> createToken(Parameters parameters, CommandOptions options) {

@@ -92,7 +92,8 @@ public record WriteResult(long count, List<byte[]> payloads, boolean hasAcknowle
         if (isStale) {
             return new OrthantException(
                     ErrorCode.CONFLICT,
-                    "sequence " + options.sequence() + " is stale in only some ranges. If earlier attempts did not apply there,"
+                    "sequence " + options.sequence()
+                            + " is stale in only some ranges. If earlier attempts did not apply there,"
                             + " send only their users with a higher sequence. Refused for IDs " + location,
                     failedRanges);
         }
