@@ -158,7 +158,7 @@ final class Binder implements Operation {
     }
 
     private void finishFrame(Frame frame) {
-        workspace.reserveBytes(NODE_BYTES);
+        workspace.reserveHeapBytes(NODE_BYTES);
         workspace.cost += Costs.OPEN;
         Node node = frame.buildNode();
         node.operandCount = frame.operandCount + 1;

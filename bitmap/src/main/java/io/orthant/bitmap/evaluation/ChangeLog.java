@@ -121,7 +121,7 @@ final class ChangeLog extends StoredItem {
         }
         if (currentEpoch == dictionaryEpoch
                 && target.rowEpoch() == position.rowEpoch()
-                && (target.editCount() <= position.editCount() || tryCatchUp(workspace, version))) {
+                && (target.editCount() <= position.editCount() || tryUpdate(() -> tryCatchUp(workspace, version)))) {
             return true;
         }
         discard();

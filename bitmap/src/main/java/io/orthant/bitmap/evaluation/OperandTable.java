@@ -37,7 +37,9 @@ final class OperandTable {
         bitsetCount = bitsets.length;
         listCount = enumerated.length - mergedCount + (hasMergedList ? 1 : 0);
         runsCount = runs.length;
-        entries = new long[listCount + runsCount == 0 ? bitsetCount : locateTile(pass.toTile)];
+        int entryCount = listCount + runsCount == 0 ? bitsetCount : locateTile(pass.toTile);
+        pass.workspace.reserveHeapBytes((long) entryCount * Long.BYTES);
+        entries = new long[entryCount];
         for (int index = 0; index < bitsetCount; index++) {
             entries[index] = (long) bitsets[index].tileCount << ADDRESS_BITS | bitsets[index].address;
         }

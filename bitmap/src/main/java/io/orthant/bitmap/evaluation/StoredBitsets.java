@@ -156,7 +156,7 @@ abstract sealed class StoredBitsets extends StoredItem permits StoredSet, Stored
             }
         }
         edits.rewind();
-        return !hasMemberEdit || applyEdits(workspace, version, edits);
+        return !hasMemberEdit || tryUpdate(() -> applyEdits(workspace, version, edits));
     }
 
     private void clearSpareBitsets() {

@@ -6,6 +6,7 @@ import io.orthant.bitmap.kernel.FusedPass;
 import io.orthant.bitmap.kernel.Prefetcher;
 import io.orthant.bitmap.kernel.RowLists;
 import io.orthant.bitmap.memory.MemoryAccount;
+import io.orthant.bitmap.memory.MemoryLimitException;
 import io.orthant.bitmap.memory.MemoryPoison;
 import io.orthant.bitmap.memory.Scratch;
 import io.orthant.bitmap.names.SelectionScan;
@@ -27,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Workspace implements MemoryAccount {
     /** A state of the stacks. */
-    record Mark(int resourceCount, long scratchPosition, long reservedBytes) {}
+    record Mark(int resourceCount, long scratchPosition, long reservedBytes, long heapBytes) {}
 
     /** Memory for bitsets of a whole pass. */
     record Register(long address, long byteCount) {}
@@ -77,6 +78,9 @@ final class Workspace implements MemoryAccount {
     private MemoryAccount account = MemoryAccount.UNLIMITED;
     private long reservedBytes;
 
+    /** The part of {@link #reservedBytes} that is on the Java heap. */
+    private long heapBytes;
+
     private Workspace() {}
 
     static Workspace acquire(MemoryAccount account) {
@@ -95,7 +99,7 @@ final class Workspace implements MemoryAccount {
 
     /** Releases all resources, and gives this workspace to the calling thread. */
     void release() {
-        releaseTo(new Mark(0, 0, 0));
+        releaseTo(new Mark(0, 0, 0, 0));
         account = MemoryAccount.UNLIMITED;
         bitsetUnion.reset();
         freeRegisters.clear();
@@ -118,6 +122,15 @@ final class Workspace implements MemoryAccount {
     public void releaseBytes(long byteCount) {
         account.releaseBytes(byteCount);
         reservedBytes -= byteCount;
+    }
+
+    /** Like {@link #reserveBytes}, and throws {@link MemoryLimitException} above the limit of the account. */
+    void reserveHeapBytes(long byteCount) {
+        if (heapBytes + byteCount > account.getMaxHeapBytes()) {
+            throw new MemoryLimitException(account.getMaxHeapBytes());
+        }
+        reserveBytes(byteCount);
+        heapBytes += byteCount;
     }
 
     long getReservedBytes() {
@@ -214,8 +227,14 @@ final class Workspace implements MemoryAccount {
         return opened;
     }
 
+    /** Returns the memory of the last view from {@link #openView}, which the caller drops. It must not own a cold tag. */
+    void releaseLastView() {
+        releaseBytes(OPERAND_BYTES);
+        heapBytes -= OPERAND_BYTES;
+    }
+
     Mark createMark() {
-        return new Mark(resources.size(), scratch.getPosition(), reservedBytes);
+        return new Mark(resources.size(), scratch.getPosition(), reservedBytes, heapBytes);
     }
 
     void releaseTo(Mark mark) {
@@ -226,10 +245,11 @@ final class Workspace implements MemoryAccount {
         }
         scratch.releaseTo(mark.scratchPosition);
         releaseBytes(reservedBytes - mark.reservedBytes);
+        heapBytes = mark.heapBytes;
     }
 
     private TagView openTemporaryView(RangeVersion version, int tagId) {
-        reserveBytes(OPERAND_BYTES);
+        reserveHeapBytes(OPERAND_BYTES);
         TagView coldView = coldViews.isEmpty() ? null : coldViews.get(tagId);
         if (coldView != null) {
             return coldView;

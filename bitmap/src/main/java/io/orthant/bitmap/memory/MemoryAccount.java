@@ -14,4 +14,9 @@ public interface MemoryAccount {
     void reserveBytes(long byteCount);
 
     void releaseBytes(long byteCount);
+
+    /** Returns the most Java heap that the open operands of one evaluation may take, also if no other read waits. */
+    default long getMaxHeapBytes() {
+        return Long.MAX_VALUE;
+    }
 }

@@ -12,7 +12,6 @@ import io.orthant.bitmap.kernel.ValueTotals;
 import io.orthant.bitmap.values.ValueBlock.Layout;
 import java.math.BigDecimal;
 import java.math.BigInteger;
-import java.util.List;
 import java.util.function.LongUnaryOperator;
 
 /**
@@ -20,6 +19,19 @@ import java.util.function.LongUnaryOperator;
  * cannot overflow: 4 bytes, 8 bytes, or one long each for the sums of the values' low and high halves.
  */
 public final class TileSums implements TileValues {
+    /** What the addends can add up to. */
+    public static final class Bound {
+        private int scale;
+        private BigInteger millionths = BigInteger.ZERO;
+
+        /** Includes an addend that counts {@code weight} times. */
+        public void addFormat(ValueFormat format, int weight) {
+            scale = Math.max(scale, format.scale());
+            millionths = millionths.add(BigInteger.valueOf(format.magnitude() * Decimals.getUnit(format.scale()))
+                    .multiply(BigInteger.valueOf(weight)));
+        }
+    }
+
     private static final int SPLIT_WIDTH = 2 * Long.BYTES;
     private static final int GROUP_ROWS = BITSET_GROUP_BYTES * Byte.SIZE;
 
@@ -28,20 +40,13 @@ public final class TileSums implements TileValues {
     private final int width;
     private final long sums;
 
-    /**
-     * @param formats one for each addend
-     * @param allocator returns the address of a number of bytes
-     */
-    public TileSums(List<ValueFormat> formats, LongUnaryOperator allocator) {
-        scale = formats.stream().mapToInt(ValueFormat::scale).max().orElse(0);
-        BigInteger bound = BigInteger.ZERO;
-        for (ValueFormat format : formats) {
-            bound = bound.add(BigInteger.valueOf(format.magnitude() * getFactor(format.scale())));
-        }
-        magnitude = bound;
-        width = bound.bitLength() < Integer.SIZE
+    /** @param allocator returns the address of a number of bytes */
+    public TileSums(Bound bound, LongUnaryOperator allocator) {
+        scale = bound.scale;
+        magnitude = bound.millionths.divide(BigInteger.valueOf(Decimals.getUnit(scale)));
+        width = magnitude.bitLength() < Integer.SIZE
                 ? Integer.BYTES
-                : bound.bitLength() < Long.SIZE ? Long.BYTES : SPLIT_WIDTH;
+                : magnitude.bitLength() < Long.SIZE ? Long.BYTES : SPLIT_WIDTH;
         sums = allocator.applyAsLong((long) Bitsets.BITS * width);
     }
 
@@ -54,8 +59,8 @@ public final class TileSums implements TileValues {
         Bitsets.clear(sums, width * Byte.SIZE);
     }
 
-    /** Adds the values that {@code block} has in {@code tile}. */
-    public void addBlock(ValueBlock block, int tile) {
+    /** Adds the values that {@code block} has in {@code tile}, each {@code weight} times. */
+    public void addBlock(ValueBlock block, int tile, int weight) {
         if (tile >= block.getTileCount()) {
             return;
         }
@@ -68,12 +73,12 @@ public final class TileSums implements TileValues {
                     block.getEnd(tile) - start,
                     block.locateValue(start),
                     block.getWidth(),
-                    (int) factor);
+                    (int) (factor * weight));
             return;
         }
         if (block.getLayout() != Layout.BITSET) {
             for (int slot = block.findTileStart(tile), end = block.findTileEnd(tile); slot < end; slot++) {
-                addUnits(block.getTileRow(slot), block.getUnits(slot) * factor);
+                addUnits(block.getTileRow(slot), block.getUnits(slot) * factor, weight);
             }
             return;
         }
@@ -82,27 +87,27 @@ public final class TileSums implements TileValues {
             long values = block.locateValue(block.getStart(group));
             if (addsVectors()) {
                 ValueAdditions.addValues(
-                        locateSum(row), block.locateBits(group), values, block.getWidth(), (int) factor);
+                        locateSum(row), block.locateBits(group), values, block.getWidth(), (int) (factor * weight));
             } else {
-                addGroup(row, block.locateBits(group), values, block.getWidth(), factor);
+                addGroup(row, block.locateBits(group), values, block.getWidth(), factor, weight);
             }
         }
     }
 
-    /** Adds 1 for each row of a bitset. */
-    public void addOnes(long bitset) {
+    /** Adds {@code weight} for each row of a bitset. */
+    public void addOnes(long bitset, int weight) {
         if (addsVectors()) {
-            ValueAdditions.addConstant(sums, bitset, (int) getFactor(0));
+            ValueAdditions.addConstant(sums, bitset, (int) (getFactor(0) * weight));
             return;
         }
         for (int row = findNextRow(bitset, 0); row < Bitsets.BITS; row = findNextRow(bitset, row + 1)) {
-            addOne(row);
+            addOne(row, weight);
         }
     }
 
-    /** Adds 1 for a row of the tile, from 0 to 65,535. */
-    public void addOne(int row) {
-        addUnits(row, getFactor(0));
+    /** Adds {@code weight} for a row of the tile, from 0 to 65,535. */
+    public void addOne(int row, int weight) {
+        addUnits(row, getFactor(0), weight);
     }
 
     @Override
@@ -140,29 +145,33 @@ public final class TileSums implements TileValues {
         return totals;
     }
 
-    private void addGroup(int firstRow, long members, long values, int valueWidth, long factor) {
+    private void addGroup(int firstRow, long members, long values, int valueWidth, long factor, int weight) {
         long value = values;
         for (int row = 0; row < GROUP_ROWS; row += Long.SIZE) {
             for (long word = Memory.getLong(members + row / Byte.SIZE); word != 0; word &= word - 1) {
                 addUnits(
                         firstRow + row + Long.numberOfTrailingZeros(word),
-                        ValueArrays.getValue(value, valueWidth) * factor);
+                        ValueArrays.getValue(value, valueWidth) * factor,
+                        weight);
                 value += valueWidth;
             }
         }
     }
 
-    private void addUnits(int row, long units) {
+    private void addUnits(int row, long units, int weight) {
         if (width == Integer.BYTES) {
-            Memory.putInt(sums, row, Memory.getInt(sums, row) + (int) units);
+            Memory.putInt(sums, row, Memory.getInt(sums, row) + (int) units * weight);
             return;
         }
         long sum = locateSum(row);
         if (width == Long.BYTES) {
-            Memory.putLong(sum, Memory.getLong(sum) + units);
+            Memory.putLong(sum, Memory.getLong(sum) + units * weight);
         } else {
-            Memory.putLong(sum, Memory.getLong(sum) + Integer.toUnsignedLong((int) units));
-            Memory.putLong(sum + Long.BYTES, Memory.getLong(sum + Long.BYTES) + (units >> Integer.SIZE));
+            // The carry keeps the low half from overflowing, whatever the weights.
+            long low = Memory.getLong(sum) + Integer.toUnsignedLong((int) units) * weight;
+            long high = (units >> Integer.SIZE) * weight + (low >>> Integer.SIZE);
+            Memory.putLong(sum, Integer.toUnsignedLong((int) low));
+            Memory.putLong(sum + Long.BYTES, Math.addExact(Memory.getLong(sum + Long.BYTES), high));
         }
     }
 

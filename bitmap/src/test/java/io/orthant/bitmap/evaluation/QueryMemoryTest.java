@@ -1,6 +1,7 @@
 package io.orthant.bitmap.evaluation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.orthant.bitmap.IdInterval;
 import io.orthant.bitmap.expression.ExpressionParser;
@@ -8,6 +9,7 @@ import io.orthant.bitmap.ids.IdSet;
 import io.orthant.bitmap.ids.UpdateBatch;
 import io.orthant.bitmap.ids.UpdateBatch.Kind;
 import io.orthant.bitmap.memory.MemoryAccount;
+import io.orthant.bitmap.memory.MemoryLimitException;
 import io.orthant.bitmap.memory.MemoryUnavailableException;
 import io.orthant.bitmap.memory.NativeHeap;
 import io.orthant.bitmap.storage.RangeStore;
@@ -30,6 +32,7 @@ class QueryMemoryTest implements MemoryAccount {
 
     private final RangeStore store = RangeStore.create(heap, IdInterval.ALL);
     private long limitBytes = Long.MAX_VALUE;
+    private long maxHeapBytes = Long.MAX_VALUE;
     private long reservedBytes;
     private long peakBytes;
     private long peakNativeBytes;
@@ -43,6 +46,38 @@ class QueryMemoryTest implements MemoryAccount {
                 .containsExactly(3_000);
         assertThat(countAll(List.of(repeat(500, " AND ", "(t0 OR t%d)")))).containsExactly(1);
         assertThat(peakBytes).isBetween(1L, MIB);
+    }
+
+    @Test
+    void aSumTakesAFewBytesPerDistinctTag() {
+        addTagsOfOneUser(10_000);
+
+        assertThat(countAll(List.of("SUM(" + repeat(300, ", ", "t*") + ") == 300")))
+                .containsExactly(10_000);
+        // The user N is in the first N + 1 of the tag ranges.
+        assertThat(countAll(List.of("SUM(" + repeat(300, ", ", "t%d TO t9999") + ", t7, t7) >= 10")))
+                .containsExactly(10_000 - 9 + 1);
+        assertThat(peakBytes).isLessThan(2 * MIB);
+    }
+
+    @Test
+    void plansThatAreOpenTogetherStopAtTheHeapLimit() {
+        addTagsOfOneUser(10_000);
+        maxHeapBytes = 4 * MIB;
+        List<Plan> plans = IntStream.range(0, 64)
+                .mapToObj(index -> Plan.compile(ExpressionParser.parse("SUM(t*) > " + index)))
+                .toList();
+
+        assertThatThrownBy(() -> Evaluator.startOverlaps(plans, store.getVersion(), IdInterval.ALL)
+                        .chargeTo(this)
+                        .finish())
+                .isInstanceOf(MemoryLimitException.class);
+        assertThat(reservedBytes).isZero();
+    }
+
+    @Override
+    public long getMaxHeapBytes() {
+        return maxHeapBytes;
     }
 
     @Test

@@ -185,27 +185,29 @@ class ValueBlockTest {
         for (int seed = 0; seed < 60; seed++) {
             SplittableRandom random = new SplittableRandom(seed);
             List<Tag> tags = new ArrayList<>();
+            List<Integer> weights = new ArrayList<>();
+            TileSums.Bound bound = new TileSums.Bound();
+            bound.addFormat(ValueFormat.ONES, 5);
             for (int count = random.nextInt(1, 3); count > 0; count--) {
-                Tag tag = createTag(random);
-                for (int repeats = random.nextInt(6) == 0 ? 12 : 1; repeats > 0; repeats--) {
-                    tags.add(tag);
-                }
+                tags.add(createTag(random));
+                weights.add(random.nextInt(6) == 0 ? 12 : 1);
+                bound.addFormat(tags.getLast().openBlock().getFormat(), weights.getLast());
             }
-            List<ValueFormat> formats = new ArrayList<>(List.of(ValueFormat.ONES, ValueFormat.ONES));
-            tags.forEach(tag -> formats.add(tag.openBlock().getFormat()));
-            TileSums sums = new TileSums(formats, this::allocateBytes);
+            TileSums sums = new TileSums(bound, this::allocateBytes);
             longCounts.add(Math.min(2, sums.getMagnitude().bitLength() / Integer.SIZE));
             for (int tile = 0; tile < TILE_COUNT; tile++) {
                 BigDecimal[] expected = new BigDecimal[Bitsets.BITS];
                 Arrays.fill(expected, BigDecimal.ZERO);
                 sums.clearSums();
-                writeRandomBitset(random).stream().forEach(row -> expected[row] = BigDecimal.ONE);
-                sums.addOnes(bitset);
-                expected[7] = expected[7].add(BigDecimal.ONE);
-                sums.addOne(7);
-                for (Tag tag : tags) {
-                    addValues(expected, tag, tile);
-                    sums.addBlock(tag.openBlock(), tile);
+                writeRandomBitset(random).stream().forEach(row -> expected[row] = BigDecimal.TWO);
+                sums.addOnes(bitset, 2);
+                expected[7] = expected[7].add(BigDecimal.valueOf(3));
+                sums.addOne(7, 3);
+                for (int index = 0; index < tags.size(); index++) {
+                    for (int repeats = weights.get(index); repeats > 0; repeats--) {
+                        addValues(expected, tags.get(index), tile);
+                    }
+                    sums.addBlock(tags.get(index).openBlock(), tile, weights.get(index));
                 }
                 checkScans(sums, expected, random);
             }

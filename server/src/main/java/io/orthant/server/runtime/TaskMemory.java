@@ -11,7 +11,7 @@ import java.util.Set;
 
 /**
  * The memory of the started tasks of one class. A task that cannot get more gives up all that it has, waits for a larger grant,
- * and starts again. So no task waits while it holds memory, and none is refused. Any thread may call it.
+ * and starts again. So no task waits while it holds memory. Any thread may call it.
  */
 public final class TaskMemory {
     /** Each task may use this much without a grant, so a typical count takes no lock. {@link ClassQueue} bounds the tasks. */
@@ -27,12 +27,16 @@ public final class TaskMemory {
     /** The rest of the limit. Other clients may take it ahead of a waiting task, which they thus cannot starve. */
     private final long maxOvertakingBytes;
 
+    /** What the task that exceeds its grant may hold on the heap. Its native memory, such as cold tags, has no limit. */
+    private final long maxHeapBytes;
+
     private final ArrayDeque<Reservation> waiters = new ArrayDeque<>();
     private long totalOvertakingBytes;
 
     public TaskMemory(MemoryPool pool) {
         long limitBytes = pool.getMaxBytes();
         grants = new FairQuota(pool);
+        maxHeapBytes = limitBytes > Long.MAX_VALUE / 2 ? Long.MAX_VALUE : 2 * limitBytes;
         maxOvertakingBytes = limitBytes / 4;
         maxGrantBytes = limitBytes - maxOvertakingBytes;
     }
@@ -125,6 +129,11 @@ public final class TaskMemory {
         @Override
         public void releaseBytes(long byteCount) {
             usedBytes -= byteCount;
+        }
+
+        @Override
+        public long getMaxHeapBytes() {
+            return maxHeapBytes;
         }
 
         /** Returns the grant. The task must have freed its memory. */

@@ -2,6 +2,7 @@ package io.orthant.server.simulated;
 
 import io.micrometer.core.instrument.MeterRegistry;
 import io.orthant.bitmap.memory.NativeHeap;
+import io.orthant.server.coordinator.read.service.ReadFailures;
 import io.orthant.server.recovery.SupersededException;
 import io.orthant.server.runtime.Environment;
 import io.orthant.server.runtime.EventLoop;
@@ -30,6 +31,7 @@ public final class SimulatedProcess {
     private boolean isAlive = true;
     private boolean isPaused;
     private int runningEventCount;
+    private boolean allowsFailedEvaluations;
 
     SimulatedProcess(Simulation simulation, SimulatedMachine machine, long heapBytes, MeterRegistry metrics) {
         this.simulation = simulation;
@@ -38,6 +40,12 @@ public final class SimulatedProcess {
         cpu = new SimulatedCpu(simulation, this, machine);
         // Like System.nanoTime, the clock has an arbitrary origin.
         nanoTimeOffset = random.nextLong(1L << 50);
+        // A node survives the exception of a read, which must still fail the test.
+        metrics.config().onMeterAdded(meter -> {
+            if (meter.getId().getName().equals(ReadFailures.COUNTER_NAME) && !allowsFailedEvaluations) {
+                throw new AssertionError("an evaluation has failed on " + machine.getNodeId() + "; see the log");
+            }
+        });
         MemoryPools memory = new MemoryPools(heapBytes);
         environment = new Environment(
                 machine.getNodeId(),
@@ -53,6 +61,10 @@ public final class SimulatedProcess {
         // A test may end without stopping its processes.
         CLEANER.register(this, environment.nativeHeap()::close);
         transport = new SimulatedTransport(simulation.getNetwork(), machine, this);
+    }
+
+    public void allowFailedEvaluations() {
+        allowsFailedEvaluations = true;
     }
 
     public Environment getEnvironment() {

@@ -219,11 +219,12 @@ public final class QueryCoordinator {
     public CompletableFuture<BreakdownResponse> computeBreakdown(
             String expression, TagSelection selection, ReadOptions options) {
         TagReport report = TagReport.ofBreakdown(expression, selection, options);
-        return submitResult(
-                report.isWide(),
-                report.check().operands(),
+        return submitRequest(
                 options,
-                context -> report.readBreakdown(context, selection.top()));
+                false,
+                context -> report.isWide()
+                        ? jobAdmission.runGrowingQuery(report.check().operands(), context, report::readBreakdown)
+                        : report.readBreakdown(context, Long.MAX_VALUE));
     }
 
     /** {@code sizeListener} receives the page's size on the event loop before any ID is read, and may throw to refuse it. */

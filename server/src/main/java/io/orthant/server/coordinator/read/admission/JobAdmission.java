@@ -1,5 +1,8 @@
 package io.orthant.server.coordinator.read.admission;
 
+import io.orthant.bitmap.memory.MemoryUnavailableException;
+import io.orthant.client.ErrorCode;
+import io.orthant.client.OrthantException;
 import io.orthant.server.coordinator.read.context.CheckedJob;
 import io.orthant.server.coordinator.read.context.ReadContext;
 import io.orthant.server.coordinator.read.protocol.Operand;
@@ -10,6 +13,7 @@ import io.orthant.server.runtime.MemoryUse;
 import io.orthant.server.trace.Stage;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 
 /**
@@ -25,8 +29,11 @@ public final class JobAdmission {
 
     /** The largest page takes about 30 MiB on its way to JSON. */
     private static final int MIN_LARGE_RESULT_MEBIBYTES = 32;
-    /** A breakdown over 600,000 tags. A smaller heap holds fewer tags. */
+    /** A breakdown with about 450,000 rows. A smaller heap holds fewer tags. */
     private static final int MAX_LARGE_RESULT_MEBIBYTES = 64;
+
+    /** The rows of all tags whose names fit a node. */
+    private static final int MAX_RESULT_HEAP_DIVISOR = 4;
 
     /** Until they are merged, the pages of 400 ranges take 20 MB with names of 30 bytes, and this with the longest. */
     private static final long IDLE_TIME_PAGE_BYTES = 64 << 20;
@@ -36,6 +43,7 @@ public final class JobAdmission {
     private final ResultMemory wideMemory;
     private final ResultMemory largeMemory;
     private final long largeResultBytes;
+    private final long maxResultBytes;
     private long lateFailureCount;
 
     public JobAdmission(Environment environment) {
@@ -46,6 +54,7 @@ public final class JobAdmission {
         largeResultBytes = (long) Math.clamp(
                         (environment.heapBytes() / 8) >> 20, MIN_LARGE_RESULT_MEBIBYTES, MAX_LARGE_RESULT_MEBIBYTES)
                 << 20;
+        maxResultBytes = Math.max(2 * largeResultBytes, environment.heapBytes() / MAX_RESULT_HEAP_DIVISOR);
     }
 
     /** Runs a count or an overlap, whose result has the values of all its ranges. */
@@ -69,6 +78,35 @@ public final class JobAdmission {
             List<Operand> operands, ReadContext context, Function<ReadContext, CompletableFuture<T>> reader) {
         return runWithLease(
                 largeMemory.createLease(context.options().clientId(), largeResultBytes), operands, context, reader);
+    }
+
+    /**
+     * Like {@link #runLargeQuery}, for a result of unknown size. {@code reader} gets the bytes of its lease, and fails with a {@link
+     * MemoryUnavailableException} if it needs more. It then runs once more, with the largest lease.
+     */
+    public <T> CompletableFuture<T> runGrowingQuery(
+            List<Operand> operands, ReadContext context, BiFunction<ReadContext, Long, CompletableFuture<T>> reader) {
+        return runLargeQuery(operands, context, admitted -> reader.apply(admitted, largeResultBytes))
+                .exceptionallyComposeAsync(
+                        failure -> !needsMoreMemory(failure)
+                                ? CompletableFuture.failedFuture(failure)
+                                : runWithLease(
+                                        largeMemory.createLease(context.options().clientId(), maxResultBytes),
+                                        operands,
+                                        context,
+                                        admitted -> reader.apply(admitted, maxResultBytes)),
+                        loop)
+                .exceptionallyCompose(failure -> CompletableFuture.failedFuture(
+                        !needsMoreMemory(failure)
+                                ? failure
+                                : new OrthantException(
+                                        ErrorCode.LIMIT_EXCEEDED,
+                                        "the result needs more than " + (maxResultBytes >> 20)
+                                                + " MiB of this node's heap; use top, min_count or a longer prefix")));
+    }
+
+    private static boolean needsMoreMemory(Throwable failure) {
+        return OrthantException.from(failure).getCause() instanceof MemoryUnavailableException;
     }
 
     /** Reads a page of idle times, which every range fills with names of its own. */

@@ -25,7 +25,13 @@ final class TagRanking {
 
     private TagRanking() {}
 
-    static List<TagCount> rankTags(TagSelection selection, Counts audience, @Nullable Counts base, ReadScope scope) {
+    /** @param earlierRows the result for the tags that precede those of {@code audience} */
+    static List<TagCount> rankTags(
+            TagSelection selection,
+            List<TagCount> earlierRows,
+            Counts audience,
+            @Nullable Counts base,
+            ReadScope scope) {
         Stream<TagCount> rows = audience.tags.stream().filter(row -> getCountOrZero(row) >= selection.minCount());
         if (base != null) {
             Map<String, Long> baseCounts =
@@ -34,7 +40,8 @@ final class TagRanking {
                     row, audience.total, scope.discloseCount(baseCounts.getOrDefault(row.tag(), 0L)), base.total));
         }
         // The sort is stable, so ties stay in the order of their names.
-        return rows.sorted(selection.sort() == TagSelection.Sort.INDEX ? INDEX_ORDER : COUNT_ORDER)
+        return Stream.concat(earlierRows.stream(), rows)
+                .sorted(selection.sort() == TagSelection.Sort.INDEX ? INDEX_ORDER : COUNT_ORDER)
                 .limit(selection.top() == null ? Long.MAX_VALUE : selection.top())
                 .toList();
     }

@@ -1,6 +1,7 @@
 package io.orthant.server.coordinator.read.breakdown;
 
 import io.orthant.bitmap.expression.TagNames;
+import io.orthant.bitmap.memory.MemoryUnavailableException;
 import io.orthant.client.ErrorCode;
 import io.orthant.client.OrthantException;
 import io.orthant.client.api.BreakdownResponse;
@@ -12,46 +13,50 @@ import io.orthant.server.coordinator.read.context.ReadContext;
 import io.orthant.server.coordinator.read.context.ReadOptions;
 import io.orthant.server.coordinator.read.context.ReadScope;
 import io.orthant.server.coordinator.read.protocol.Computation;
-import io.orthant.server.coordinator.read.protocol.PinnedVersion;
 import io.orthant.server.coordinator.read.protocol.Request;
 import io.orthant.server.coordinator.read.protocol.Response;
-import io.orthant.server.coordinator.read.protocol.Tile;
 import io.orthant.server.coordinator.read.service.TagCountService;
 import io.orthant.server.coordinator.read.service.TagTotalsBuilder;
-import io.orthant.server.placement.cluster.ClusterView;
-import io.orthant.server.placement.cluster.NodeInfo;
-import io.orthant.server.runtime.Environment;
-import io.orthant.server.trace.Stage;
 import java.util.ArrayList;
-import java.util.Comparator;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Counts users per tag, for a breakdown or a tag listing. A round of the read protocol pins one fresh version per range;
- * then the evaluators sum their tag counts along a tree. If a node fails in between, both steps are repeated.
+ * then the evaluators sum their tag counts along a tree. They do so in pages, so that neither a message nor a node
+ * holds all names at once.
  *
- * @param baseQuery counts the base of a breakdown, on the same pinned versions as {@code query}
+ * @param base the expression that a breakdown compares its audience with, on the same pinned versions
  */
 public record TagReport(
         CheckedJob check,
         Request.TagQuery query,
-        Request.@Nullable TagQuery baseQuery,
+        @Nullable String base,
         TagSelection selection,
         ReadScope scope) {
-    /** Bounds the largest message, at about 30 bytes per tag. */
     private static final int MAX_BREAKDOWN_TAG_COUNT = 1_000_000;
 
     private static final int MAX_LISTING_LIMIT = 100_000;
 
-    private record Totals(
-            Response.TagTotals totals, Response.@Nullable TagTotals baseTotals, CheckedJob.Answer answer) {}
+    /** The Java heap of a row, apart from the characters of its name. */
+    private static final long ROW_BYTES = 112;
+
+    private record Page(Request.TagQuery query, Response.TagTotals totals) {}
+
+    /**
+     * A breakdown of the first {@code tagCount} tags.
+     *
+     * @param nextTag null after the last page
+     */
+    private record Ranking(
+            long audienceCount, long baseCount, List<TagCount> rows, int tagCount, @Nullable String nextTag) {
+        static final Ranking EMPTY = new Ranking(0, 0, List.of(), 0, null);
+    }
 
     public static TagReport ofBreakdown(String expression, TagSelection selection, ReadOptions options) {
         Integer top = selection.top();
@@ -86,7 +91,7 @@ public record TagReport(
                         limit,
                         tags,
                         top == null || needsAllCounts ? 0 : TopTagPruning.chooseDivisor(top)),
-                base == null ? null : new Request.TagQuery(base, prefixes, null, limit, tags, 0),
+                base,
                 selection,
                 options.scope());
     }
@@ -105,135 +110,124 @@ public record TagReport(
         return query.limit() > TagCountService.MAX_NARROW_TAG_COUNT;
     }
 
-    public CompletableFuture<BreakdownResponse> readBreakdown(ReadContext context, @Nullable Integer top) {
-        return readTotals(context, 0).thenApplyAsync(this::createBreakdown, context.getBulkExecutor());
+    /** Fails with a {@link MemoryUnavailableException} if the rows of the result take more heap than {@code maxResultBytes}. */
+    public CompletableFuture<BreakdownResponse> readBreakdown(ReadContext context, long maxResultBytes) {
+        return PinnedTotals.readPinned(
+                check,
+                context,
+                pinned -> readFirstExactPage(pinned)
+                        .thenCompose(first -> rankPages(pinned, first, Ranking.EMPTY, maxResultBytes))
+                        .thenApply(ranking -> new BreakdownResponse(
+                                scope.discloseCount(ranking.audienceCount),
+                                ranking.rows,
+                                pinned.answer().findUnverifiedTags(),
+                                pinned.answer().findUnknownTags(),
+                                pinned.answer().findMissingDays(),
+                                null,
+                                base == null ? null : scope.discloseCount(ranking.baseCount),
+                                scope.findMinAudienceSize())));
     }
 
-    private BreakdownResponse createBreakdown(Totals result) {
-        TagRanking.Counts audience = decodeCounts(result.totals());
-        TagRanking.Counts base = result.baseTotals() == null ? null : decodeCounts(result.baseTotals());
-        return new BreakdownResponse(
-                scope.discloseCount(audience.total()),
-                TagRanking.rankTags(selection, audience, base, scope),
-                result.answer().findUnverifiedTags(),
-                result.answer().findUnknownTags(),
-                result.answer().findMissingDays(),
-                null,
-                base == null ? null : scope.discloseCount(base.total()),
-                scope.findMinAudienceSize());
+    public CompletableFuture<TagsResponse> readListing(ReadContext context) {
+        return PinnedTotals.readPinned(check, context, pinned -> listPages(pinned, query.fromTag(), new ArrayList<>()));
     }
 
-    private TagRanking.Counts decodeCounts(Response.TagTotals totals) {
-        if (totals.counts().length > MAX_BREAKDOWN_TAG_COUNT) {
+    private CompletableFuture<Page> readFirstExactPage(PinnedTotals pinned) {
+        Request.TagQuery first = query.tags() == null ? query.withPage(null, pinned.getPageSize() + 1) : query;
+        return readPage(pinned, first).thenCompose(page -> {
+            // The second pass also selects the tags that the base is counted in.
+            if (first.pruningDivisor() == 0 || (base == null && !TopTagPruning.needsSecondPass(first, page.totals))) {
+                return CompletableFuture.completedFuture(page);
+            }
+            return CompletableFuture.supplyAsync(
+                            () -> TopTagPruning.createSecondPass(first, page.totals),
+                            pinned.context().getBulkExecutor())
+                    .thenComposeAsync(second -> readPage(pinned, second), getLoop(pinned));
+        });
+    }
+
+    /** Adds {@code page} and all later ones to {@code earlier}. */
+    private CompletableFuture<Ranking> rankPages(PinnedTotals pinned, Page page, Ranking earlier, long maxResultBytes) {
+        CompletableFuture<Page> basePage = base == null
+                ? CompletableFuture.completedFuture(page)
+                : readPage(pinned, page.query.withExpression(base));
+        return basePage.thenApplyAsync(
+                        received -> rankPage(page, received, pinned.getPageSize(), earlier, maxResultBytes),
+                        pinned.context().getBulkExecutor())
+                .thenComposeAsync(
+                        ranking -> ranking.nextTag == null
+                                ? CompletableFuture.completedFuture(ranking)
+                                : readPage(pinned, page.query.withPage(ranking.nextTag, page.query.limit()))
+                                        .thenCompose(next -> rankPages(pinned, next, ranking, maxResultBytes)),
+                        getLoop(pinned));
+    }
+
+    private Ranking rankPage(Page page, Page basePage, int pageSize, Ranking earlier, long maxResultBytes) {
+        List<TagCount> tags = decodeCounts(page);
+        boolean hasNextPage = page.query.tags() == null && tags.size() > pageSize;
+        int tagCount = earlier.tagCount + (hasNextPage ? pageSize : tags.size());
+        if (tagCount > MAX_BREAKDOWN_TAG_COUNT) {
             throw new OrthantException(
                     ErrorCode.LIMIT_EXCEEDED,
                     "a breakdown covers at most " + MAX_BREAKDOWN_TAG_COUNT + " tags; use a longer prefix");
         }
-        List<String> names = TagTotalsBuilder.decodeNames(totals);
-        // An empty interval has no range that could report the listed tags.
-        return new TagRanking.Counts(
-                totals.audienceCount(),
-                query.tags() != null && names.isEmpty()
-                        ? query.tags().stream()
-                                .map(tag -> new TagCount(tag, scope.discloseCount(0), null, null))
-                                .toList()
-                        : IntStream.range(0, names.size())
-                                .mapToObj(index -> new TagCount(
-                                        names.get(index), scope.discloseCount(totals.counts()[index]), null, null))
-                                .toList());
-    }
-
-    public CompletableFuture<TagsResponse> readListing(ReadContext context) {
-        return readTotals(context, 0)
-                .thenApplyAsync(
-                        result -> {
-                            List<TagCount> tags = decodeCounts(result.totals()).tags();
-                            return tags.size() < query.limit()
-                                    ? new TagsResponse(tags, null, scope.findMinAudienceSize())
-                                    : new TagsResponse(
-                                            tags.subList(0, tags.size() - 1),
-                                            tags.getLast().tag(),
-                                            scope.findMinAudienceSize());
-                        },
-                        context.getBulkExecutor());
-    }
-
-    private CompletableFuture<Totals> readTotals(ReadContext context, int failureCount) {
-        return check.runPinned(context).thenCompose(answer -> {
-            long pinId = answer.read().pinId();
-            List<Tile> tiles = answer.result().tiles();
-            return sumAllCounts(context, pinId, tiles, answer).thenCompose(totals -> {
-                context.releasePin(pinId, tiles);
-                return totals != null
-                        ? CompletableFuture.completedFuture(totals)
-                        : context.awaitBackoff(failureCount).thenCompose(_ -> readTotals(context, failureCount + 1));
-            });
-        });
-    }
-
-    /** Completes with null after a refusal. */
-    private CompletableFuture<@Nullable Totals> sumAllCounts(
-            ReadContext context, long pinId, List<Tile> tiles, CheckedJob.Answer answer) {
-        return sumCounts(context, pinId, tiles, query).thenCompose(received -> {
-            if (!(received instanceof Response.TagTotals totals)) {
-                return CompletableFuture.<@Nullable Totals>completedFuture(null);
-            }
-            return baseQuery == null
-                    ? CompletableFuture.<@Nullable Totals>completedFuture(new Totals(totals, null, answer))
-                    : sumCounts(context, pinId, tiles, baseQuery)
-                            .<@Nullable Totals>thenApply(base -> base instanceof Response.TagTotals baseTotals
-                                    ? new Totals(totals, baseTotals, answer)
-                                    : null);
-        });
-    }
-
-    /** Completes on the event loop, with exact totals or a refusal. */
-    private static CompletableFuture<Response> sumCounts(
-            ReadContext context, long pinId, List<Tile> tiles, Request.TagQuery pass) {
-        Environment environment = context.services().environment();
-        CompletableFuture<Response> response = new CompletableFuture<>();
-        context.options().trace().beginWait(Stage.EVALUATION, null);
-        context.services()
-                .rpc()
-                .sendUnhedgedRequest(
-                        environment.nodeId(),
-                        new Request.CountTags(
-                                pinId,
-                                pass,
-                                groupByNode(
-                                        environment.nodeId(),
-                                        tiles,
-                                        context.services().view()),
-                                context.options().clientId()),
-                        context.deadlineNanos(),
-                        context.isAbandoned(),
-                        true,
-                        response::complete);
-        return response.thenCompose(received -> {
-            if (!(received instanceof Response.TagTotals totals) || !TopTagPruning.needsSecondPass(pass, totals)) {
-                return CompletableFuture.completedFuture(received);
-            }
-            return CompletableFuture.supplyAsync(
-                            () -> TopTagPruning.createSecondPass(pass, totals), context.getBulkExecutor())
-                    .thenComposeAsync(secondPass -> sumCounts(context, pinId, tiles, secondPass), environment.loop());
-        });
-    }
-
-    /** The root comes first. The others are ordered by zone, so that few subtrees need a link between two zones. */
-    private static List<Request.Share> groupByNode(String rootNodeId, List<Tile> tiles, ClusterView view) {
-        Map<String, List<PinnedVersion>> versionsByNodeId = new LinkedHashMap<>();
-        versionsByNodeId.put(rootNodeId, new ArrayList<>());
-        for (Tile tile : tiles) {
-            versionsByNodeId
-                    .computeIfAbsent(tile.nodeId(), _ -> new ArrayList<>())
-                    .add(tile.toPinnedVersion());
+        List<TagCount> rows = TagRanking.rankTags(
+                selection,
+                earlier.rows,
+                new TagRanking.Counts(page.totals.audienceCount(), hasNextPage ? tags.subList(0, pageSize) : tags),
+                base == null ? null : new TagRanking.Counts(basePage.totals.audienceCount(), decodeCounts(basePage)),
+                scope);
+        long resultBytes = rows.stream()
+                .mapToLong(row -> ROW_BYTES + row.tag().length())
+                .sum();
+        if (resultBytes > maxResultBytes) {
+            throw new MemoryUnavailableException(resultBytes);
         }
-        return versionsByNodeId.entrySet().stream()
-                .map(entry -> new Request.Share(entry.getKey(), entry.getValue()))
-                .sorted(Comparator.comparing(share -> {
-                    NodeInfo node = view.findNode(share.nodeId());
-                    return node == null || share.nodeId().equals(rootNodeId) ? "" : node.zone();
-                }))
-                .toList();
+        return new Ranking(
+                page.totals.audienceCount(),
+                basePage.totals.audienceCount(),
+                rows,
+                tagCount,
+                hasNextPage ? tags.get(pageSize).tag() : null);
+    }
+
+    /** Appends to {@code rows} until they have the tag that follows the listing, or the last one. */
+    private CompletableFuture<TagsResponse> listPages(
+            PinnedTotals pinned, @Nullable String fromTag, List<TagCount> rows) {
+        int limit = Math.min(query.limit() - rows.size(), pinned.getPageSize() + 1);
+        return readPage(pinned, query.withPage(fromTag, limit))
+                .thenApplyAsync(this::decodeCounts, pinned.context().getBulkExecutor())
+                .thenComposeAsync(
+                        tags -> {
+                            rows.addAll(tags);
+                            String nextTag =
+                                    tags.size() < limit ? null : rows.removeLast().tag();
+                            return nextTag == null || rows.size() == query.limit() - 1
+                                    ? CompletableFuture.completedFuture(
+                                            new TagsResponse(rows, nextTag, scope.findMinAudienceSize()))
+                                    : listPages(pinned, nextTag, rows);
+                        },
+                        getLoop(pinned));
+    }
+
+    private List<TagCount> decodeCounts(Page page) {
+        List<String> names = TagTotalsBuilder.decodeNames(page.totals);
+        // An empty interval has no range that could report the listed tags.
+        return query.tags() != null && names.isEmpty()
+                ? query.tags().stream()
+                        .map(tag -> new TagCount(tag, scope.discloseCount(0), null, null))
+                        .toList()
+                : IntStream.range(0, names.size())
+                        .mapToObj(index -> new TagCount(
+                                names.get(index), scope.discloseCount(page.totals.counts()[index]), null, null))
+                        .toList();
+    }
+
+    private static CompletableFuture<Page> readPage(PinnedTotals pinned, Request.TagQuery pageQuery) {
+        return pinned.sumCounts(pageQuery).thenApply(totals -> new Page(pageQuery, totals));
+    }
+
+    private static Executor getLoop(PinnedTotals pinned) {
+        return pinned.context().services().environment().loop();
     }
 }

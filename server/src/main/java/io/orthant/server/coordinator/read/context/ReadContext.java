@@ -9,6 +9,7 @@ import io.orthant.server.coordinator.read.fanout.Dispatcher;
 import io.orthant.server.coordinator.read.protocol.Job;
 import io.orthant.server.coordinator.read.protocol.JobResult;
 import io.orthant.server.coordinator.read.protocol.Message;
+import io.orthant.server.coordinator.read.protocol.ReadFailure;
 import io.orthant.server.coordinator.read.protocol.Scope;
 import io.orthant.server.coordinator.read.protocol.Tile;
 import io.orthant.server.coordinator.read.quorum.Query;
@@ -97,9 +98,14 @@ public record ReadContext(
         return new ReadContext(services, options, deadlineNanos, isAbandoned, readmitter, newProbe);
     }
 
-    /** Returns the result of {@code job}, which may be incomplete. */
+    /** Returns the result of {@code job}, which may be incomplete. It fails if an evaluation of the job does. */
     CompletableFuture<JobResult> tryJob(Job job, IdInterval interval, Query.Mode mode) {
         CompletableFuture<JobResult> result = new CompletableFuture<>();
+        submitJob(job, interval, mode, result);
+        return result;
+    }
+
+    private void submitJob(Job job, IdInterval interval, Query.Mode mode, CompletableFuture<JobResult> result) {
         services.dispatcher()
                 .submitQuery(new Query(
                         job.withClientId(options.clientId()),
@@ -108,8 +114,24 @@ public record ReadContext(
                         deadlineNanos,
                         isAbandoned,
                         options.trace(),
-                        result::complete));
-        return result;
+                        jobResult -> completeJob(job, interval, mode, jobResult, result)));
+    }
+
+    private void completeJob(
+            Job job, IdInterval interval, Query.Mode mode, JobResult jobResult, CompletableFuture<JobResult> result) {
+        ReadFailure failure = jobResult.failure();
+        if (failure == null) {
+            result.complete(jobResult);
+            return;
+        }
+        Query.Mode exclusiveMode = mode.isBulk() ? Query.Mode.BULK : Query.Mode.WIDE;
+        if (mode == exclusiveMode || job.pinId() != Job.NO_PIN) {
+            releasePin(job.pinId(), jobResult.tiles());
+            result.completeExceptionally(failure.toException());
+        } else {
+            // Another job of the same pass may have caused the failure.
+            submitJob(job, interval, exclusiveMode, result);
+        }
     }
 
     /** Returns the complete result of {@code job}, which has no plan that could be deferred, or fails. */

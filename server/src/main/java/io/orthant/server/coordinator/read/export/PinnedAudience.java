@@ -10,6 +10,7 @@ import io.orthant.server.coordinator.read.protocol.Computation;
 import io.orthant.server.coordinator.read.protocol.Job;
 import io.orthant.server.coordinator.read.protocol.Message;
 import io.orthant.server.coordinator.read.protocol.PinnedVersion;
+import io.orthant.server.coordinator.read.protocol.ReadFailure;
 import io.orthant.server.coordinator.read.protocol.Request;
 import io.orthant.server.coordinator.read.protocol.Response;
 import io.orthant.server.coordinator.read.protocol.Tile;
@@ -94,6 +95,10 @@ public final class PinnedAudience {
                 if (received instanceof Response.IdBlock block) {
                     advance(part, block, context);
                     return CompletableFuture.completedFuture(block);
+                }
+                ReadFailure failure = received.findFailure();
+                if (failure != null) {
+                    throw failure.toException();
                 }
                 boolean keepsPin = needsVersion && failureCount < MAX_SAME_PIN_RETRY_COUNT;
                 return context.awaitBackoff(failureCount)

@@ -1,10 +1,12 @@
 package io.orthant.server.coordinator.read.protocol;
 
 import io.orthant.bitmap.IdInterval;
+import io.orthant.server.codec.OptionalField;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The result of one job over a scope.
@@ -15,6 +17,7 @@ import java.util.stream.Stream;
  * @param tiles the accepted evaluations in ascending order, if the query asked for them
  * @param restoreVersion see {@link RestoreVersions}
  * @param digest shows whether the ranges agree on the tags that were read; if not, {@code values} mix two versions
+ * @param failure unless null, an evaluation has failed, because of this job or of another that has shared its pass
  */
 public record JobResult(
         Status status,
@@ -23,7 +26,8 @@ public record JobResult(
         List<IdInterval> unavailableIntervals,
         List<Tile> tiles,
         long restoreVersion,
-        OperationDigest digest) {
+        OperationDigest digest,
+        @OptionalField(1) @Nullable ReadFailure failure) {
 
     /** In ascending order of precedence when the results of several scopes are merged. */
     public enum Status {
@@ -55,7 +59,8 @@ public record JobResult(
                 unavailableIntervals,
                 List.of(),
                 RestoreVersions.NO_RANGE,
-                OperationDigest.NO_RANGE);
+                OperationDigest.NO_RANGE,
+                null);
     }
 
     /** Returns the result over the union of two disjoint scopes. */
@@ -86,6 +91,7 @@ public record JobResult(
                 unavailable,
                 mergedTiles,
                 RestoreVersions.merge(restoreVersion, other.restoreVersion),
-                digest.merge(other.digest));
+                digest.merge(other.digest),
+                failure != null ? failure : other.failure);
     }
 }

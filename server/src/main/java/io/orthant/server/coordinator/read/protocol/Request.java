@@ -90,5 +90,13 @@ public sealed interface Request {
             @Nullable String fromTag,
             int limit,
             @Nullable List<String> tags,
-            int pruningDivisor) {}
+            int pruningDivisor) {
+        public TagQuery withPage(@Nullable String newFromTag, int newLimit) {
+            return new TagQuery(expression, prefixes, newFromTag, newLimit, tags, pruningDivisor);
+        }
+
+        public TagQuery withExpression(String newExpression) {
+            return new TagQuery(newExpression, prefixes, fromTag, limit, tags, pruningDivisor);
+        }
+    }
 }

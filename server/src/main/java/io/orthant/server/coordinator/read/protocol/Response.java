@@ -1,5 +1,6 @@
 package io.orthant.server.coordinator.read.protocol;
 
+import io.orthant.server.codec.OptionalField;
 import io.orthant.server.placement.cluster.Route;
 import io.orthant.server.replica.range.Attestation;
 import java.util.List;
@@ -15,6 +16,11 @@ public sealed interface Response {
                                 .anyMatch(result -> result.status() == JobResult.Status.OVERLOADED)
                         && delegated.results().stream()
                                 .noneMatch(result -> result.status() == JobResult.Status.COMPLETE));
+    }
+
+    /** Returns null unless an evaluation of the request has failed. */
+    default @Nullable ReadFailure findFailure() {
+        return this instanceof Refusal refusal ? refusal.failure() : null;
     }
 
     /**
@@ -52,6 +58,14 @@ public sealed interface Response {
      */
     record TagTotals(long audienceCount, byte[] names, long[] counts, long maxError) implements Response {}
 
-    /** The request was not served: a limit is reached, a pinned version is gone, or the node is unreachable. */
-    record Refusal() implements Response {}
+    /**
+     * The request was not served: a limit is reached, a pinned version is gone, or the node is unreachable.
+     *
+     * @param failure unless null, the request must not be repeated
+     */
+    record Refusal(@OptionalField(1) @Nullable ReadFailure failure) implements Response {
+        public Refusal() {
+            this(null);
+        }
+    }
 }

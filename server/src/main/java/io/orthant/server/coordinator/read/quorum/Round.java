@@ -6,6 +6,7 @@ import io.orthant.server.coordinator.read.protocol.Evaluation;
 import io.orthant.server.coordinator.read.protocol.Job;
 import io.orthant.server.coordinator.read.protocol.JobResult;
 import io.orthant.server.coordinator.read.protocol.OperationDigest;
+import io.orthant.server.coordinator.read.protocol.ReadFailure;
 import io.orthant.server.coordinator.read.protocol.Request;
 import io.orthant.server.coordinator.read.protocol.Response;
 import io.orthant.server.coordinator.read.protocol.RestoreVersions;
@@ -88,6 +89,7 @@ final class Round {
     private long nextPassNanos = Long.MAX_VALUE;
     private long lastPassNanos = -1;
     private boolean isFinished;
+    private @Nullable ReadFailure failure;
 
     Round(QuorumReader reader, Batch batch, Runnable stallListener) {
         this.reader = reader;
@@ -255,6 +257,12 @@ final class Round {
         if (draft.work != null) {
             draft.work.close();
         }
+        failure = response.findFailure();
+        if (failure != null) {
+            // A coordinator that does not know the failure repeats each job in a round of its own, as the others do.
+            finish(JobResult.Status.DEFERRED, List.of());
+            return;
+        }
         if (response instanceof Response.FrameResult result) {
             if (draft.work != null && !result.evaluations().isEmpty()) {
                 draft.work.recordCost(result.evaluations().stream()
@@ -405,7 +413,8 @@ final class Round {
                     unavailable,
                     jobTiles,
                     restoreVersion,
-                    digests[results.size()]));
+                    digests[results.size()],
+                    failure));
             valueOffset += job.getValueCount();
             operandOffset += job.operandCount();
         }

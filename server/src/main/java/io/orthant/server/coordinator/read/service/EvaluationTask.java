@@ -7,6 +7,7 @@ import io.orthant.bitmap.expression.ExpressionParser;
 import io.orthant.bitmap.memory.MemoryAccount;
 import io.orthant.bitmap.memory.MemoryUnavailableException;
 import io.orthant.bitmap.storage.UnreadableTagException;
+import io.orthant.server.coordinator.read.protocol.ReadFailure;
 import io.orthant.server.runtime.Scheduler;
 import io.orthant.server.runtime.TaskMemory;
 import java.util.ArrayDeque;
@@ -14,7 +15,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** A sequence of steps on one range. It runs one slice at a time, and ends early once its request is abandoned. If its memory cannot grow, it discards its steps and starts them again with a larger grant. */
+/** A sequence of steps on one range. It runs one slice at a time, and ends early once its request is abandoned or a step throws. If its memory cannot grow, it discards its steps and starts them again with a larger grant. */
 abstract class EvaluationTask implements Scheduler.Task {
     /** Each call runs one slice, and returns whether the step has finished. */
     private final ArrayDeque<BooleanSupplier> steps = new ArrayDeque<>(2);
@@ -24,6 +25,7 @@ abstract class EvaluationTask implements Scheduler.Task {
     private final TaskMemory.Reservation memory;
     private boolean isStarted;
     private boolean hasFirstSteps;
+    private @Nullable ReadFailure failure;
 
     /** The cleanup actions of {@link #startTask}, which outlast a restart. */
     private int keptCleanupCount;
@@ -59,6 +61,11 @@ abstract class EvaluationTask implements Scheduler.Task {
 
     /** It is called once, after the cleanup. Unless {@code isComplete}, the results are partial and must be discarded. */
     abstract void finishTask(boolean isComplete);
+
+    /** Returns null unless an exception has ended the task. */
+    final @Nullable ReadFailure findFailure() {
+        return failure;
+    }
 
     /** Appends an evaluation. {@code resultConsumer} runs in its last slice, and may add steps. */
     final <T> void addStep(SlicedEvaluation<T> evaluation, Consumer<T> resultConsumer) {
@@ -121,6 +128,8 @@ abstract class EvaluationTask implements Scheduler.Task {
             return false;
         } catch (UnreadableTagException e) {
             // The replica is being rebuilt, and the coordinator asks another one.
+        } catch (RuntimeException e) {
+            failure = ReadFailures.recordFailure(e, metrics);
         }
         endAttempt(0);
         finishTask(isComplete);

@@ -138,11 +138,14 @@ public final class FrameService {
                 evaluators.size(),
                 environment.loop(),
                 services,
-                (evaluations, deferredJobs) -> {
+                (evaluations, deferredJobs, failure) -> {
                     activeJobCount -= frame.jobs().size();
                     // A finished task would keep its replica, and with it deleted files, reachable after a move.
                     latestTasks.values().removeIf(RangeTask::isTaken);
-                    call.respond(new Response.FrameResult(attestations, evaluations, routes, deferredJobs));
+                    call.respond(
+                            failure != null
+                                    ? new Response.Refusal(failure)
+                                    : new Response.FrameResult(attestations, evaluations, routes, deferredJobs));
                 });
 
         if (!isShareable(frame)
@@ -211,11 +214,17 @@ public final class FrameService {
         });
     }
 
-    private static @Nullable ReadView createPinnedView(FrameWork work, ViewLease lease) {
+    private @Nullable ReadView createPinnedView(FrameWork work, ViewLease lease) {
         try (lease) {
-            return work.retainJobs().createPinnedView(lease.getView());
-        } finally {
-            work.releaseJobs();
+            CompiledJobs jobs = work.retainJobs();
+            try {
+                return jobs.createPinnedView(lease.getView());
+            } finally {
+                work.releaseJobs();
+            }
+        } catch (RuntimeException e) {
+            work.recordFailure(ReadFailures.recordFailure(e, environment.metrics()));
+            return null;
         }
     }
 

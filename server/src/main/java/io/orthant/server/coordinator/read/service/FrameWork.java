@@ -4,6 +4,7 @@ import io.orthant.bitmap.IdInterval;
 import io.orthant.server.coordinator.read.protocol.CostClass;
 import io.orthant.server.coordinator.read.protocol.Evaluation;
 import io.orthant.server.coordinator.read.protocol.Job;
+import io.orthant.server.coordinator.read.protocol.ReadFailure;
 import io.orthant.server.coordinator.read.protocol.Request;
 import io.orthant.server.coordinator.read.rpc.RpcServer;
 import io.orthant.server.runtime.Account;
@@ -13,11 +14,15 @@ import io.orthant.server.trace.Stage;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** The evaluations of one frame, which workers complete in parallel. Any thread may call it. */
 final class FrameWork {
+    interface Callback {
+        /** Runs on the event loop. Unless {@code failure} is null, the other arguments are void. */
+        void finishFrame(List<Evaluation> evaluations, long[] deferredJobs, @Nullable ReadFailure failure);
+    }
+
     /** The share of one range. */
     record Slot(FrameWork work, int index) {
         /** Must be called exactly once; null means that the range was not evaluated. */
@@ -37,18 +42,18 @@ final class FrameWork {
     private final EventLoop loop;
     private final CountServices services;
     private final JobCosts costs;
-    private final BiConsumer<List<Evaluation>, long[]> callback;
+    private final Callback callback;
     private final @Nullable Evaluation[] evaluations;
     private final AtomicInteger pendingCount;
     private final long compiledBytes;
     private @Nullable CompiledJobs compiledJobs;
     private int retainCount;
     private boolean wasCompiled;
+    private volatile @Nullable ReadFailure failure;
 
     /** Whether the {@link PlanCache} has reserved the memory of the plans until the frame ends. */
     private boolean keepsPlans;
 
-    /** @param callback receives the evaluations and the deferred jobs */
     FrameWork(
             Request.Frame frame,
             RpcServer.ActiveCall call,
@@ -56,7 +61,7 @@ final class FrameWork {
             int rangeCount,
             EventLoop loop,
             CountServices services,
-            BiConsumer<List<Evaluation>, long[]> callback) {
+            Callback callback) {
         this.call = call;
         this.account = account;
         this.loop = loop;
@@ -78,6 +83,13 @@ final class FrameWork {
 
     boolean isAbandoned() {
         return call.isAbandoned();
+    }
+
+    /** Makes the frame fail unless {@code newFailure} is null. It must precede the completion of the slot. */
+    void recordFailure(@Nullable ReadFailure newFailure) {
+        if (newFailure != null) {
+            failure = newFailure;
+        }
     }
 
     Account getAccount() {
@@ -151,6 +163,6 @@ final class FrameWork {
                 completed.add(evaluation);
             }
         }
-        callback.accept(completed, costs.listDeferredJobs());
+        callback.finishFrame(completed, costs.listDeferredJobs(), failure);
     }
 }

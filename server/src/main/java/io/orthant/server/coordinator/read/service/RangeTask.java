@@ -203,7 +203,14 @@ final class RangeTask extends EvaluationTask {
 
     @Override
     void finishTask(boolean isComplete) {
-        slots.forEach(slot -> slot.complete(isComplete ? evaluations.get(slot) : null));
+        synchronized (this) {
+            // A task that has failed before its start must not take further frames.
+            view = null;
+        }
+        for (FrameWork.Slot slot : slots) {
+            slot.work().recordFailure(findFailure());
+            slot.complete(isComplete ? evaluations.get(slot) : null);
+        }
         slots.clear();
     }
 

@@ -65,7 +65,8 @@ public final class SelectService {
 
             @Override
             void finishTask(boolean isComplete) {
-                environment.loop().execute(() -> call.respond(response));
+                Response result = isComplete ? response : new Response.Refusal(findFailure());
+                environment.loop().execute(() -> call.respond(result));
             }
         });
     }

@@ -2,6 +2,7 @@ package io.orthant.server.coordinator.read.service;
 
 import io.orthant.bitmap.storage.RangeVersion;
 import io.orthant.server.coordinator.read.protocol.PinnedVersion;
+import io.orthant.server.coordinator.read.protocol.ReadFailure;
 import io.orthant.server.coordinator.read.protocol.Request;
 import io.orthant.server.coordinator.read.protocol.Response;
 import io.orthant.server.coordinator.read.rpc.RpcClient;
@@ -13,6 +14,7 @@ import io.orthant.server.runtime.Workers;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -77,6 +79,7 @@ public final class TagCountService {
         private int activeRangeCount;
         private int activeSubtreeCount;
         private volatile boolean hasFailed;
+        private volatile @Nullable ReadFailure failure;
 
         Reduction(Request.CountTags request, RpcServer.ActiveCall call) {
             this.request = request;
@@ -125,7 +128,7 @@ public final class TagCountService {
         private void addSubtree(List<Request.Share> subtree, Response response) {
             if (response instanceof Response.TagTotals subtotals) {
                 account.execute(() -> {
-                    addTotals(subtotals);
+                    addTotals(() -> subtotals);
                     environment.loop().execute(this::finishSubtree);
                 });
                 return;
@@ -133,11 +136,12 @@ public final class TagCountService {
             // The nodes of a subtree may be cut off from each other, but the root has just heard from all of them.
             boolean isRoot = call.getSenderNodeId().equals(environment.nodeId());
             if (isRoot
+                    && response.findFailure() == null
                     && subtree.size() > 1
                     && subtree.stream().noneMatch(share -> rpc.getDetector().isStopped(share.nodeId()))) {
                 queueSubtrees(subtree);
             } else {
-                hasFailed = true;
+                recordRefusal(response.findFailure());
             }
             finishSubtree();
         }
@@ -174,14 +178,14 @@ public final class TagCountService {
         }
 
         /** Runs on a worker. */
-        private void finishRange(Response.@Nullable TagTotals rangeTotals) {
-            if (rangeTotals == null) {
-                hasFailed = true;
-            } else {
-                addTotals(rangeTotals);
+        private void finishRange(Response response) {
+            if (response instanceof Response.TagTotals rangeTotals) {
+                addTotals(() -> rangeTotals);
                 if (uncountedRangeCount.decrementAndGet() == 0) {
-                    addTotals(sums.buildTotals());
+                    addTotals(sums::buildTotals);
                 }
+            } else {
+                recordRefusal(response.findFailure());
             }
             environment.loop().execute(() -> {
                 activeRangeCount--;
@@ -189,14 +193,25 @@ public final class TagCountService {
             });
         }
 
-        private synchronized void addTotals(Response.TagTotals addend) {
-            totals = TagTotalsBuilder.merge(totals, addend, query.limit());
+        private synchronized void addTotals(Supplier<Response.TagTotals> addend) {
+            try {
+                totals = TagTotalsBuilder.merge(totals, addend.get(), query.limit());
+            } catch (RuntimeException e) {
+                recordRefusal(ReadFailures.recordFailure(e, environment.metrics()));
+            }
+        }
+
+        private void recordRefusal(@Nullable ReadFailure cause) {
+            if (cause != null) {
+                failure = cause;
+            }
+            hasFailed = true;
         }
 
         /** Being abandoned is permanent, so totals that lack a part are never sent. */
         private void finishInput() {
             if (--pendingInputCount == 0) {
-                call.respond(isAbandoned() ? new Response.Refusal() : totals);
+                call.respond(isAbandoned() ? new Response.Refusal(failure) : totals);
             }
         }
     }

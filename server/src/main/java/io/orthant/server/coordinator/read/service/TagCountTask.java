@@ -14,7 +14,6 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
-import org.jspecify.annotations.Nullable;
 
 /** Counts an audience in the tags of one range. Its result has the listed tags; those of prefixes go to the node's {@link TagSums}. */
 final class TagCountTask extends EvaluationTask {
@@ -23,7 +22,7 @@ final class TagCountTask extends EvaluationTask {
     private final RangeVersion version;
     private final IdInterval interval;
     private final BooleanSupplier isAbandoned;
-    private final Consumer<Response.@Nullable TagTotals> callback;
+    private final Consumer<Response> callback;
     private TagTotalsBuilder builder = new TagTotalsBuilder();
     private long audienceSize;
 
@@ -32,7 +31,7 @@ final class TagCountTask extends EvaluationTask {
     private LongStream.Builder counts = LongStream.builder();
     private int tagCount;
 
-    /** Takes over a reference to {@code version}. {@code callback} runs on a worker, with null if the task ends early. */
+    /** Takes over a reference to {@code version}. {@code callback} runs on a worker, with the totals or a refusal. */
     TagCountTask(
             MeterRegistry metrics,
             TaskMemory.Reservation memory,
@@ -41,7 +40,7 @@ final class TagCountTask extends EvaluationTask {
             RangeVersion version,
             IdInterval interval,
             BooleanSupplier isAbandoned,
-            Consumer<Response.@Nullable TagTotals> callback) {
+            Consumer<Response> callback) {
         super(metrics, memory);
         this.query = query;
         this.sums = sums;
@@ -107,6 +106,6 @@ final class TagCountTask extends EvaluationTask {
 
     @Override
     void finishTask(boolean isComplete) {
-        callback.accept(isComplete ? builder.build(audienceSize) : null);
+        callback.accept(isComplete ? builder.build(audienceSize) : new Response.Refusal(findFailure()));
     }
 }

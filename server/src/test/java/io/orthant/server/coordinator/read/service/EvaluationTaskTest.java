@@ -68,6 +68,18 @@ class EvaluationTaskTest {
     }
 
     @Test
+    void anExceptionEndsTheTaskAndReleasesWhatItHolds() {
+        secondStep = () -> {
+            task.getMemory().reserveBytes(8 << 20);
+            throw new IllegalStateException("injected");
+        };
+        assertThat(List.of(task.runSlice(), task.runSlice())).containsExactly(false, true);
+        assertThat(events).endsWith("close tags", "release version", "complete=false");
+        assertThat(task.findFailure().detail()).contains("IllegalStateException");
+        assertThat(memory.getGrantedBytes()).isZero();
+    }
+
+    @Test
     void restartsItsStepsOnceMemoryIsGranted() {
         TaskMemory.Reservation other = memory.createReservation(2);
         other.reserveBytes(12 << 20);
