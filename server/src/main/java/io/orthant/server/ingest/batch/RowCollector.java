@@ -28,6 +28,9 @@ public final class RowCollector implements RowSink {
             .thenComparing(Target::kind)
             .thenComparing(Target::tag);
 
+    /** A sparse position, and a length or a value. */
+    private static final int BYTES_PER_PAIR = 12;
+
     /** The rows of one target, and their values. */
     private static final class Pairs {
         int[] rows = new int[2];
@@ -41,6 +44,8 @@ public final class RowCollector implements RowSink {
     private long[] integerIds = new long[64];
     private int rowCount;
     private int pairCount;
+    private int rowIdBytes;
+    private long encodedBytes;
 
     /** @param overwrittenKinds those whose updates a later row of the same user replaces */
     public RowCollector(Set<Kind> overwrittenKinds) {
@@ -49,6 +54,7 @@ public final class RowCollector implements RowSink {
 
     /** @param stringId null if the user is {@code integerId} */
     public void beginRow(long integerId, @Nullable StringId stringId) {
+        rowIdBytes = stringId == null ? 0 : stringId.getUtf8().length;
         if (stringId != null) {
             stringIds.add(stringId);
         } else {
@@ -70,10 +76,16 @@ public final class RowCollector implements RowSink {
         pairs.rows[pairs.count] = rowCount - 1;
         pairs.values[pairs.count++] = value;
         pairCount++;
+        encodedBytes += BYTES_PER_PAIR + rowIdBytes;
     }
 
     public int getPairCount() {
         return pairCount;
+    }
+
+    /** Returns about the size of the batch without its tag names. Each pair repeats its string ID. */
+    public long estimateBytes() {
+        return encodedBytes;
     }
 
     public int getTargetCount() {

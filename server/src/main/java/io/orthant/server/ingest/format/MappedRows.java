@@ -13,6 +13,10 @@ import org.jspecify.annotations.Nullable;
 final class MappedRows {
     private static final int MAX_PAIR_COUNT = 1 << 17;
     private static final int MAX_TARGET_COUNT = 20_000;
+    private static final int MAX_BATCH_BYTES = 2 << 20;
+
+    /** An empty cell is one byte of input, and may become an update with the whole string ID. */
+    private static final int MAX_BLOCK_BYTES = 4 << 20;
 
     private final RowMapping mapping;
     private final boolean allowsDecimalComma;
@@ -23,6 +27,7 @@ final class MappedRows {
     private final String[] cells;
     private final List<ImportBatch> batches = new ArrayList<>();
     private RowCollector collector;
+    private long batchBytes;
 
     MappedRows(TableLayout layout, RowMapping mapping) {
         this.mapping = mapping;
@@ -53,7 +58,7 @@ final class MappedRows {
         } catch (IllegalArgumentException e) {
             throw new InvalidImportException(String.valueOf(e.getMessage()));
         }
-        if (collector.getPairCount() >= MAX_PAIR_COUNT || collector.getTargetCount() >= MAX_TARGET_COUNT) {
+        if (collector.getPairCount() >= MAX_PAIR_COUNT || collector.getTargetCount() >= MAX_TARGET_COUNT || collector.estimateBytes() >= MAX_BATCH_BYTES) {
             endBatch();
         }
     }
@@ -63,11 +68,17 @@ final class MappedRows {
         try {
             if (collector.getPairCount() > 0) {
                 batches.add(collector.buildBatch());
+                batchBytes += batches.getLast().updates().getBytes().length;
             }
             collector = mapping.createCollector();
         } catch (IllegalArgumentException e) {
             throw new InvalidImportException("up to this line, " + e.getMessage());
         }
+    }
+
+    /** Returns whether the batches must be consumed before further rows are collected. */
+    boolean isFull() {
+        return batchBytes >= MAX_BLOCK_BYTES;
     }
 
     /** Returns the batches that have ended. */

@@ -26,6 +26,8 @@ final class TableBlockParser extends AbstractBaseCsvCallbackHandler<Boolean> {
     /** Where parsing stopped. */
     enum Outcome {
         END_OF_BLOCK,
+        /** At a row that starts further batches, since those of the earlier rows have reached their limit. */
+        FULL,
         /** At a row whose quoted field continues after the block. */
         OPEN_QUOTE,
         /** At a row that may be valid if a backslash escapes a quote. */
@@ -37,7 +39,7 @@ final class TableBlockParser extends AbstractBaseCsvCallbackHandler<Boolean> {
      * The rows before the end of the block, or before the row at which parsing stopped.
      *
      * @param removalCounts for each ignored column, the rows that it marks as a removal
-     * @param error the cause, unless the outcome is {@code END_OF_BLOCK}
+     * @param error the cause, unless the outcome is {@code END_OF_BLOCK} or {@code FULL}
      */
     record Result(
             List<ImportBatch> batches,
@@ -148,6 +150,9 @@ final class TableBlockParser extends AbstractBaseCsvCallbackHandler<Boolean> {
             for (Boolean _ : layout.createReaderBuilder().build(this, new InputStreamReader(input, UTF_8))) {
                 lineCount = getStartingLineNumber() - 1;
                 hasEnded = isEndMarker;
+                if (mappedRows != null && mappedRows.isFull() && !hasEnded) {
+                    return createResult(lineCount, Outcome.FULL, "");
+                }
                 if (hasOpenQuote) {
                     break;
                 }

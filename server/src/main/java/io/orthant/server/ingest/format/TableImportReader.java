@@ -212,18 +212,23 @@ public final class TableImportReader {
             System.arraycopy(block.bytes(), 0, bytes, openRow.length, block.length());
             result = parseBlock(bytes, length, hasEscapedQuotes);
         }
-        acceptResult(result, bytes, length, isLast);
+        while (!acceptResult(result, bytes, length, isLast)) {
+            bytes = openRow;
+            length = openRow.length;
+            result = parseBlock(bytes, length, hasEscapedQuotes);
+        }
         finishedBlockCount++;
     }
 
-    private void acceptResult(TableBlockParser.Result result, byte[] bytes, int length, boolean isLast)
+    /** Returns false if {@link #openRow} has the rest of the block, which must be parsed before the next one. */
+    private boolean acceptResult(TableBlockParser.Result result, byte[] bytes, int length, boolean isLast)
             throws IOException {
         if (checksIdShapes) {
             userIds.addBlock(result.userIds(), lineCount);
             // Outliers that reach the end of a block may be the first of another kind of ID in a sorted input.
             if (isWholeInput
                     && finishedBlockCount >= SHAPE_EVIDENCE_BLOCK_COUNT
-                    && (isLast || !result.userIds().endsWithOutlier)) {
+                    && ((isLast && result.outcome() != Outcome.FULL) || !result.userIds().endsWithOutlier)) {
                 IdShapeCheck.checkTable(userIds);
             }
         }
@@ -238,20 +243,23 @@ public final class TableImportReader {
         Arrays.setAll(removalCounts, column -> removalCounts[column] + result.removalCounts()[column]);
         openRow = new byte[0];
         if (result.outcome() == Outcome.END_OF_BLOCK) {
-            return;
+            return true;
         }
         InputStream lines = new ByteArrayInputStream(bytes, 0, length);
         skipLines(lines, result.lineCount());
         openRow = lines.readAllBytes();
+        if (result.outcome() == Outcome.FULL) {
+            return false;
+        }
         boolean mayContinue = result.outcome() == Outcome.OPEN_QUOTE && !isLast;
         if (mayContinue && openRow.length <= MAX_ROW_BYTES) {
-            return;
+            return true;
         }
         if (result.outcome() == Outcome.INVALID_VALUE || hasEscapedQuotes) {
             throw createRowError(result.error() + (mayContinue ? " within " + MAX_ROW_BYTES + " bytes" : ""));
         }
         hasEscapedQuotes = true;
-        acceptResult(parseBlock(openRow, openRow.length, true), openRow, openRow.length, isLast);
+        return false;
     }
 
     /** Returns the offset after the last line end. A carriage return in the last byte may be half of one. */
