@@ -10,13 +10,11 @@ import io.orthant.client.api.CountsResponse;
 import io.orthant.client.api.CrosstabResponse;
 import io.orthant.client.api.OverlapResponse;
 import io.orthant.client.api.QueryResponse;
-import io.orthant.server.http.exchange.Response;
+import io.orthant.server.http.exchange.EncodableResult;
 import io.orthant.server.http.parameter.Fields;
 import io.orthant.server.http.parameter.Parameters;
 import io.orthant.server.http.parameter.ReportFields;
-import java.io.IOException;
-import java.io.StringWriter;
-import java.io.UncheckedIOException;
+import java.io.OutputStreamWriter;
 import java.math.BigDecimal;
 import java.time.LocalDate;
 import java.util.HashMap;
@@ -28,7 +26,7 @@ import org.jspecify.annotations.Nullable;
 final class CsvResponses {
     private CsvResponses() {}
 
-    static Response encodeResponse(QueryResponse result, Parameters parameters, @Nullable LocalDate today) {
+    static EncodableResult createResult(QueryResponse result, Parameters parameters, @Nullable LocalDate today) {
         Map<String, String> headers = new HashMap<>();
         if (today != null) {
             headers.put("orthant-today", today.toString());
@@ -36,14 +34,12 @@ final class CsvResponses {
         putSize(headers, "orthant-missing-day-count", result.missingDays());
         putSize(headers, "orthant-unknown-tag-count", result.unknownTags());
         putSize(headers, "orthant-unverified-tag-count", result.unverifiedTags());
-        StringWriter text = new StringWriter();
-        try {
-            createTable(result, parameters).writeCsv(text);
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
-        return Response.Buffered.ofContent(
-                "text/csv; charset=utf-8", text.toString().getBytes(UTF_8), headers);
+        ResultTable table = createTable(result, parameters);
+        return new EncodableResult(
+                "text/csv; charset=utf-8",
+                headers,
+                result,
+                output -> table.writeCsv(new OutputStreamWriter(output, UTF_8)));
     }
 
     private static void putSize(Map<String, String> headers, String name, @Nullable List<String> list) {

@@ -63,7 +63,7 @@ final class RequestExpander {
         // Asynchronous, because a large table must stay off the node's event loop.
         return parameters.find(ReportFields.FORMAT) == ReportFields.Format.CSV
                 ? result.thenApplyAsync(
-                        response -> CsvResponses.encodeResponse((QueryResponse) response, parameters, today))
+                        response -> CsvResponses.createResult((QueryResponse) response, parameters, today))
                 : result.thenApply(this::addToday);
     }
 

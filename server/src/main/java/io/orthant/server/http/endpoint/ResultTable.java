@@ -2,6 +2,7 @@ package io.orthant.server.http.endpoint;
 
 import de.siegmar.fastcsv.writer.CsvWriter;
 import de.siegmar.fastcsv.writer.LineDelimiter;
+import io.orthant.bitmap.expression.TagNames;
 import io.orthant.client.api.AggregateResponse;
 import io.orthant.client.api.BreakdownResponse;
 import io.orthant.client.api.CountsResponse;
@@ -13,7 +14,9 @@ import java.io.IOException;
 import java.io.Writer;
 import java.math.BigDecimal;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -131,12 +134,20 @@ public record ResultTable(List<String> header, List<? extends List<?>> rows) {
     /** Puts an apostrophe before text that a spreadsheet would take for a formula. */
     public void writeCsv(Writer output) throws IOException {
         CsvWriter csv = CsvWriter.builder().lineDelimiter(LineDelimiter.LF).build(output);
+        // A crosstab repeats its labels in every row.
+        Map<String, String> escapedByLongText = new HashMap<>();
         streamLines()
                 .forEach(row -> csv.writeRecord(row.stream()
                         .map(cell -> cell instanceof BigDecimal number
                                 ? number.toPlainString()
-                                : FORMULA_START.matcher(cell.toString()).replaceAll("'"))
+                                : cell instanceof String text && text.length() > TagNames.MAX_UTF8_BYTES
+                                        ? escapedByLongText.computeIfAbsent(text, ResultTable::escapeFormulas)
+                                        : escapeFormulas(cell.toString()))
                         .toList()));
         csv.flush();
+    }
+
+    private static String escapeFormulas(String text) {
+        return FORMULA_START.matcher(text).replaceAll("'");
     }
 }

@@ -13,15 +13,13 @@ import io.orthant.server.http.parameter.Field;
 import io.orthant.server.http.parameter.Parameters;
 import io.orthant.server.http.parameter.StreamChangesReader;
 import io.orthant.server.http.parameter.Updates;
-import io.orthant.server.ingest.batch.IdScheme;
 import io.orthant.server.security.Role;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** {@code /v1/streams}: the positions of streams, and the updates that advance them. Each tag prefix has its own streams. */
-record StreamEndpoint(StreamCoordinator streams, Field<Updates> updatesField, Supplier<IdScheme> idScheme) {
+record StreamEndpoint(StreamCoordinator streams, Field<Updates> updatesField) {
     Endpoint createEndpoint() {
         return Endpoint.ofApi(
                 "/streams",
@@ -49,7 +47,7 @@ record StreamEndpoint(StreamCoordinator streams, Field<Updates> updatesField, Su
             return streams.changeStreams(changes, batch, options, request.getClientId())
                     .thenApply(reply -> new StreamsResponse(
                             removeNamespace(reply.result(), namespace),
-                            Overflows.listOverflows(reply.overflows(), idScheme)));
+                            Overflows.listOverflows(reply.overflows(), Overflows.disclosesPairs(request))));
         }
         if (changes.stream().anyMatch(change -> change.op() != StreamChange.Op.READ)) {
             throw Parameters.createError("with \"from_stream\", every change must be a read");

@@ -4,7 +4,6 @@ import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaders;
 import io.orthant.bitmap.expression.TagSet;
 import io.orthant.bitmap.ids.IdSet;
-import io.orthant.bitmap.ids.IdSets;
 import io.orthant.bitmap.ids.UpdateBatch;
 import io.orthant.bitmap.ids.UpdateBatch.Kind;
 import io.orthant.client.ErrorCode;
@@ -102,7 +101,7 @@ public final class WriteEndpoints {
                         this::deleteUsers,
                         userIdsField,
                         Fields.SUPPRESS),
-                new StreamEndpoint(streams, updatesField, idScheme).createEndpoint(),
+                new StreamEndpoint(streams, updatesField).createEndpoint(),
                 createWrite(
                         "/users/unsuppress", Input.BULK_JSON, Execution.AUDITED, this::unsuppressUsers, userIdsField),
                 Endpoint.ofApi(
@@ -208,7 +207,7 @@ public final class WriteEndpoints {
                         batch.skipsUnknownUsers()
                                 ? new UserMatches(additionCount - reply.result(), reply.result())
                                 : null,
-                        Overflows.listOverflows(reply.overflows(), idScheme)));
+                        Overflows.listOverflows(reply.overflows(), Overflows.disclosesPairs(request))));
     }
 
     private CompletableFuture<?> deleteUsers(Request request) {
@@ -238,17 +237,7 @@ public final class WriteEndpoints {
         return writes.findUnknownUsers(
                         omitsSuppressed ? streams.requireKnownUsers(batch) : batch,
                         request.getTimeout(QueryEndpoints.DEFAULT_TIMEOUT))
-                .thenApply(parts -> new UnknownUsersResponse(listUserIds(parts)));
-    }
-
-    private List<String> listUserIds(List<UpdateBatch> batches) {
-        List<String> userIds = new ArrayList<>();
-        for (UpdateBatch batch : batches) {
-            for (UpdateBatch.Cursor update = batch.openCursor(); update.next(); ) {
-                userIds.addAll(idScheme.get().formatIds(IdSets.collect(update.getIds())));
-            }
-        }
-        return userIds;
+                .thenApply(parts -> new UnknownUsersResponse(new PairList<>(parts, (_, _, userId) -> userId)));
     }
 
     private CompletableFuture<?> dropTags(Request request) {

@@ -13,7 +13,6 @@ import io.orthant.client.ErrorCode;
 import io.orthant.client.OrthantException;
 import io.orthant.server.http.parameter.Parameters;
 import io.orthant.server.runtime.ThreadPriority;
-import io.orthant.server.security.Role;
 import io.orthant.server.trace.Stage;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -55,6 +54,7 @@ public final class EndpointRouter {
     private final CountDownLatch drained = new CountDownLatch(1);
     private volatile boolean isDraining;
     private final Executor blockingExecutor = ThreadPriority::startBlockingTask;
+    private final ResultEncoder resultEncoder = new ResultEncoder(blockingExecutor);
 
     /** An import computes for minutes, which would occupy a carrier of the virtual threads. */
     private final Executor streamingExecutor =
@@ -207,8 +207,8 @@ public final class EndpointRouter {
                         executor)
                 .thenCompose(result -> result.whenComplete(
                                 (_, _) -> request.getTrace().endStage(Stage.OTHER, System.nanoTime()))
-                        .thenApplyAsync(
-                                value -> encodeResult(request, endpoint, value),
+                        .thenComposeAsync(
+                                value -> resultEncoder.encodeResult(request, endpoint, value),
                                 isInline ? request.getConnectionExecutor() : blockingExecutor))
                 .exceptionally(failure -> encodeFailure(request, failure));
     }
@@ -217,17 +217,6 @@ public final class EndpointRouter {
     Response.Buffered encodeFailure(Request request, Throwable failure) {
         return JsonResponses.encodeFailure(
                 errorExplainer.apply(OrthantException.from(failure)), request.getParameters());
-    }
-
-    /** A client may leave a response unread for minutes. Only that of a read can be refused, since 429 denies any change. */
-    private static Response encodeResult(Request request, Endpoint endpoint, @Nullable Object result) {
-        Response response = JsonResponses.encodeResult(result, request.getParameters());
-        if (response instanceof Response.Buffered buffered
-                && buffered.body().length > Request.SMALL_REQUEST_BYTES
-                && (endpoint.role() == Role.COUNT || endpoint.role() == Role.EXPORT)) {
-            request.reserveAtLeast(buffered.body().length);
-        }
-        return response;
     }
 
     private CompletableFuture<?> runHandler(Request request, Endpoint endpoint, ByteBuf body) {

@@ -1,5 +1,6 @@
 package io.orthant.server.http.exchange;
 
+import com.fasterxml.jackson.databind.ObjectWriter;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpResponseStatus;
@@ -27,12 +28,10 @@ final class JsonResponses {
 
     private JsonResponses() {}
 
-    static Response encodeResult(@Nullable Object result, Parameters parameters) {
-        if (result instanceof Response response) {
-            return response;
-        }
-        byte[] body = encodeJson(result == null ? Map.of() : result, parameters);
-        return Response.Buffered.ofContent("application/json", body, Map.of());
+    static EncodableResult createResult(@Nullable Object value, Parameters parameters) {
+        Object source = value == null ? Map.of() : value;
+        return new EncodableResult(
+                "application/json", Map.of(), source, output -> getWriter(parameters).writeValue(output, source));
     }
 
     static Response.Buffered encodeFailure(Throwable failure, Parameters parameters) {
@@ -81,11 +80,13 @@ final class JsonResponses {
         return error;
     }
 
+    private static ObjectWriter getWriter(Parameters parameters) {
+        return IdEncoding.ofIdsAsStrings(parameters.find(Fields.IDS_AS_STRINGS)).getWriter();
+    }
+
     private static byte[] encodeJson(Object value, Parameters parameters) {
         try {
-            return IdEncoding.ofIdsAsStrings(parameters.find(Fields.IDS_AS_STRINGS))
-                    .getWriter()
-                    .writeValueAsBytes(value);
+            return getWriter(parameters).writeValueAsBytes(value);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

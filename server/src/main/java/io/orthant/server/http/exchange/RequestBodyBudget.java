@@ -70,6 +70,10 @@ public final class RequestBodyBudget {
                 && capacities.stream().anyMatch(entry -> entry.getKey().evictIfStalled());
     }
 
+    long getMaxBytes() {
+        return pool.getMaxBytes();
+    }
+
     public synchronized long getReservedBytes() {
         return quota.getTotalAmount();
     }
