@@ -300,6 +300,24 @@ class GroupsTest {
     }
 
     @Test
+    void overflowsNameUsersOnlyToATokenThatMayExportThemAll() {
+        ApiClient writer =
+                createMember("writer", "'roles': ['write'], 'read_prefixes': ['team/'], 'write_prefixes': ['own/']");
+        writer.post("/v1/tags/save", "{'tag': 'own/copy', 'expression': 'team/fewer'}")
+                .expectSuccess();
+        String request = "{'producer_id': '%s', 'sequence': 1, 'updates': [{'op': 'increment', 'tag': 'own/copy',"
+                + " 'user_ids': [4000], 'values': [999999999999]}]}";
+        String response = "{'update_count': 1, 'matches': {'matched_count': 1, 'unknown_count': 0}, 'overflows': [%s]}";
+        String withheld = response.formatted("{'tag': 'own/copy', 'user_id': '', 'value': '0'}");
+
+        writer.post("/v1/updates", request.formatted("writer")).expectJson(withheld);
+        limited.post("/v1/updates", request.formatted("limited")).expectJson(withheld);
+        team.post("/v1/updates", request.formatted("team"))
+                .expectJson(response.formatted("{'tag': 'own/copy', 'user_id': '4000', 'value': '999999999999'}"));
+        writer.post("/v1/tags/drop", "{'tag': 'own/copy'}").expectSuccess();
+    }
+
+    @Test
     void noResponseHasANumberAboutFewerUsersThanTheMinimum() {
         // The count, the extremes, the mean and the sum of team/few. Times and the definitions' dates are no such
         // numbers.
