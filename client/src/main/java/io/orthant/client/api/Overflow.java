@@ -14,7 +14,8 @@ public record Overflow(String tag, String userId, String value) {
 
     public String describe() {
         return (withholdsPairs()
-                        ? "at least one increment in tag \"" + tag + "\" (only a token with the role export learns which)"
+                        ? "at least one increment in tag \"" + tag
+                                + "\" (only a token with the role export learns which)"
                         : "the increment of user " + userId + " in tag \"" + tag + "\" by " + value)
                 + " was not applied, since the absolute value must stay below 10^12";
     }

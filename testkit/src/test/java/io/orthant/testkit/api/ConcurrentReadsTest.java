@@ -49,8 +49,8 @@ class ConcurrentReadsTest {
     private record State(Map<String, int[]> membersByTag) {
         BitSet uniteTags(Stream<String> tags) {
             BitSet union = new BitSet();
-            tags.forEach(tag -> Arrays.stream(membersByTag.getOrDefault(tag, new int[0]))
-                    .forEach(union::set));
+            tags.forEach(tag ->
+                    Arrays.stream(membersByTag.getOrDefault(tag, new int[0])).forEach(union::set));
             return union;
         }
     }
@@ -80,7 +80,9 @@ class ConcurrentReadsTest {
                     .map(own -> CompletableFuture.runAsync(() -> checkReads(own), Thread.ofPlatform()::start))
                     .toList();
             try {
-                for (int index = 1; index <= WRITE_COUNT && readers.stream().noneMatch(CompletableFuture::isDone); index++) {
+                for (int index = 1;
+                        index <= WRITE_COUNT && readers.stream().noneMatch(CompletableFuture::isDone);
+                        index++) {
                     sendWrite(index, random);
                 }
             } finally {
@@ -92,7 +94,8 @@ class ConcurrentReadsTest {
     }
 
     private void loadTags(SplittableRandom random) {
-        client.update(List.of(Update.add("all", toIds(IntStream.range(0, USER_COUNT).toArray()))));
+        client.update(
+                List.of(Update.add("all", toIds(IntStream.range(0, USER_COUNT).toArray()))));
         // Its row follows all others, so the rows of a low interval have a gap.
         client.update(List.of(Update.add("all", 1)));
         addMembers(listTags("city:", 0, WIDE_TAG_COUNT), 1_500, random);
@@ -128,8 +131,7 @@ class ConcurrentReadsTest {
         int[] members = next.get(tag);
         int removedCount = members.length / 4;
         next.put(tag, Arrays.copyOfRange(members, removedCount, members.length));
-        applyWrite(
-                next, () -> client.update(List.of(Update.remove(tag, toIds(Arrays.copyOf(members, removedCount))))));
+        applyWrite(next, () -> client.update(List.of(Update.remove(tag, toIds(Arrays.copyOf(members, removedCount))))));
     }
 
     private void addMembers(Stream<String> tags, int countPerTag, SplittableRandom random) {
@@ -172,8 +174,10 @@ class ConcurrentReadsTest {
                 default -> client.count(query.expression, options).count();
             };
             List<Long> expected = IntStream.range(firstIndex, states.size())
-                    .mapToObj(index -> (long)
-                            query.model.apply(states.get(index)).get(0, userCount).cardinality())
+                    .mapToObj(index -> (long) query.model
+                            .apply(states.get(index))
+                            .get(0, userCount)
+                            .cardinality())
                     .toList();
             assertThat(count)
                     .as("%s in the first %d users, from write %d on", query.expression, userCount, firstIndex)

@@ -307,7 +307,8 @@ class GroupsTest {
                 .expectSuccess();
         String request = "{'producer_id': '%s', 'sequence': 1, 'updates': [{'op': 'increment', 'tag': 'own/copy',"
                 + " 'user_ids': [4000], 'values': [999999999999]}]}";
-        String response = "{'update_count': 1, 'matches': {'matched_count': 1, 'unknown_count': 0}, 'overflows': [%s]}";
+        String response =
+                "{'update_count': 1, 'matches': {'matched_count': 1, 'unknown_count': 0, 'match_rate': 1.0}, 'overflows': [%s]}";
         String withheld = response.formatted("{'tag': 'own/copy', 'user_id': '', 'value': '0'}");
 
         writer.post("/v1/updates", request.formatted("writer")).expectJson(withheld);

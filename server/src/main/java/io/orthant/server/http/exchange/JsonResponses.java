@@ -31,7 +31,10 @@ final class JsonResponses {
     static EncodableResult createResult(@Nullable Object value, Parameters parameters) {
         Object source = value == null ? Map.of() : value;
         return new EncodableResult(
-                "application/json", Map.of(), source, output -> getWriter(parameters).writeValue(output, source));
+                "application/json",
+                Map.of(),
+                source,
+                output -> getWriter(parameters).writeValue(output, source));
     }
 
     static Response.Buffered encodeFailure(Throwable failure, Parameters parameters) {

@@ -58,7 +58,9 @@ final class MappedRows {
         } catch (IllegalArgumentException e) {
             throw new InvalidImportException(String.valueOf(e.getMessage()));
         }
-        if (collector.getPairCount() >= MAX_PAIR_COUNT || collector.getTargetCount() >= MAX_TARGET_COUNT || collector.estimateBytes() >= MAX_BATCH_BYTES) {
+        if (collector.getPairCount() >= MAX_PAIR_COUNT
+                || collector.getTargetCount() >= MAX_TARGET_COUNT
+                || collector.estimateBytes() >= MAX_BATCH_BYTES) {
             endBatch();
         }
     }

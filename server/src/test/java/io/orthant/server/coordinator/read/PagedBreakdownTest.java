@@ -51,7 +51,8 @@ class PagedBreakdownTest {
         long[] userIds = LongStream.range(0, 16)
                 .map(index -> index / 8 * RANGE_SIZE + index)
                 .toArray();
-        cluster.addUsers("even", LongStream.of(userIds).filter(id -> id % 2 == 0).toArray());
+        cluster.addUsers(
+                "even", LongStream.of(userIds).filter(id -> id % 2 == 0).toArray());
         SplittableRandom random = new SplittableRandom(1);
         UpdateBatch.Builder batch = new UpdateBatch.Builder();
         for (int index = 0; index < TAG_COUNT; index++) {

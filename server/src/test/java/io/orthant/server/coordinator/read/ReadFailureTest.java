@@ -81,8 +81,7 @@ class ReadFailureTest {
         assertThat(cluster.awaitError(queries.computeOverlap(sums, EVERYWHERE), ErrorCode.LIMIT_EXCEEDED)
                         .getDetail())
                 .contains("32 MiB");
-        assertThat(cluster.simulation
-                        .awaitResult(queries.computeOverlap(sums.subList(0, 2), EVERYWHERE))
+        assertThat(cluster.simulation.awaitResult(queries.computeOverlap(sums.subList(0, 2), EVERYWHERE))
                         .counts()[0])
                 .containsExactly(50_000, 0);
         assertNothingIsHeld();

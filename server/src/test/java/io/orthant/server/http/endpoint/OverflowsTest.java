@@ -25,7 +25,7 @@ class OverflowsTest {
         List<UpdateBatch> batches = List.of(
                 createBatch(0, userCount, hasStringIds),
                 new UpdateBatch.Builder().build(),
-                createBatch(userCount, 2 * userCount, hasStringIds));
+                createBatch(userCount, 2L * userCount, hasStringIds));
 
         List<Overflow> overflows = Overflows.listOverflows(batches, true);
 

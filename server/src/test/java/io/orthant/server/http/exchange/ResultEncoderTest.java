@@ -117,9 +117,15 @@ class ResultEncoderTest {
                 return new InetSocketAddress(InetAddress.getLoopbackAddress(), 1);
             }
         };
-        Request request = new Request(new DefaultHttpRequest(HttpVersion.HTTP_1_1, HttpMethod.POST, "/"), channel, budget);
+        Request request =
+                new Request(new DefaultHttpRequest(HttpVersion.HTTP_1_1, HttpMethod.POST, "/"), channel, budget);
         Endpoint endpoint = Endpoint.ofApi(
-                "/test", role, Endpoint.Input.JSON, List.of(), Endpoint.Execution.INLINE, _ -> new CompletableFuture<>());
+                "/test",
+                role,
+                Endpoint.Input.JSON,
+                List.of(),
+                Endpoint.Execution.INLINE,
+                _ -> new CompletableFuture<>());
         return encoder.encodeResult(request, endpoint, result).join();
     }
 
@@ -130,7 +136,7 @@ class ResultEncoderTest {
         ByteArrayOutputStream body = new ByteArrayOutputStream();
         try (ExportStream stream = ((Response.Streamed) response).stream()) {
             for (ByteBuffer block; (block = stream.readBlock().join()) != null; ) {
-                body.write(block.array(), block.position(), block.remaining());
+                body.write(block.array(), block.arrayOffset() + block.position(), block.remaining());
             }
         }
         return body.toByteArray();

@@ -67,7 +67,8 @@ class WideTableTest {
                     cellCount[0] += batch.updates().getPairCount();
                     for (UpdateBatch.Cursor update = batch.updates().openCursor(); update.next(); ) {
                         if (update.getKind() == UpdateBatch.Kind.PUT) {
-                            for (StringId userId : IdSets.collect(update.getIds()).listStrings()) {
+                            for (StringId userId :
+                                    IdSets.collect(update.getIds()).listStrings()) {
                                 pairs.add(userId + update.getTag());
                             }
                         }

@@ -91,7 +91,8 @@ public final class JobAdmission {
                         failure -> !needsMoreMemory(failure)
                                 ? CompletableFuture.failedFuture(failure)
                                 : runWithLease(
-                                        largeMemory.createLease(context.options().clientId(), maxResultBytes),
+                                        largeMemory.createLease(
+                                                context.options().clientId(), maxResultBytes),
                                         operands,
                                         context,
                                         admitted -> reader.apply(admitted, maxResultBytes)),

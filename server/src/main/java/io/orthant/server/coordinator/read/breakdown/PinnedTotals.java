@@ -95,8 +95,8 @@ record PinnedTotals(ReadContext context, CheckedJob.Answer answer) {
                         .whenCompleteAsync(
                                 (_, _) -> answer.read().releasePin(context),
                                 context.services().environment().loop()))
-                .exceptionallyCompose(
-                        failure -> failure instanceof CompletionException && failure.getCause() instanceof RefusalException
+                .exceptionallyCompose(failure ->
+                        failure instanceof CompletionException && failure.getCause() instanceof RefusalException
                                 ? context.awaitBackoff(failureCount)
                                         .thenCompose(_ -> runAttempt(check, context, reader, failureCount + 1))
                                 : CompletableFuture.failedFuture(failure));

@@ -34,11 +34,7 @@ import org.jspecify.annotations.Nullable;
  * @param base the expression that a breakdown compares its audience with, on the same pinned versions
  */
 public record TagReport(
-        CheckedJob check,
-        Request.TagQuery query,
-        @Nullable String base,
-        TagSelection selection,
-        ReadScope scope) {
+        CheckedJob check, Request.TagQuery query, @Nullable String base, TagSelection selection, ReadScope scope) {
     private static final int MAX_BREAKDOWN_TAG_COUNT = 1_000_000;
 
     private static final int MAX_LISTING_LIMIT = 100_000;
@@ -54,7 +50,11 @@ public record TagReport(
      * @param nextTag null after the last page
      */
     private record Ranking(
-            long audienceCount, long baseCount, List<TagCount> rows, int tagCount, @Nullable String nextTag) {
+            long audienceCount,
+            long baseCount,
+            List<TagCount> rows,
+            int tagCount,
+            @Nullable String nextTag) {
         static final Ranking EMPTY = new Ranking(0, 0, List.of(), 0, null);
     }
 
@@ -177,9 +177,8 @@ public record TagReport(
                 new TagRanking.Counts(page.totals.audienceCount(), hasNextPage ? tags.subList(0, pageSize) : tags),
                 base == null ? null : new TagRanking.Counts(basePage.totals.audienceCount(), decodeCounts(basePage)),
                 scope);
-        long resultBytes = rows.stream()
-                .mapToLong(row -> ROW_BYTES + row.tag().length())
-                .sum();
+        long resultBytes =
+                rows.stream().mapToLong(row -> ROW_BYTES + row.tag().length()).sum();
         if (resultBytes > maxResultBytes) {
             throw new MemoryUnavailableException(resultBytes);
         }
@@ -200,8 +199,9 @@ public record TagReport(
                 .thenComposeAsync(
                         tags -> {
                             rows.addAll(tags);
-                            String nextTag =
-                                    tags.size() < limit ? null : rows.removeLast().tag();
+                            String nextTag = tags.size() < limit
+                                    ? null
+                                    : rows.removeLast().tag();
                             return nextTag == null || rows.size() == query.limit() - 1
                                     ? CompletableFuture.completedFuture(
                                             new TagsResponse(rows, nextTag, scope.findMinAudienceSize()))
@@ -219,7 +219,10 @@ public record TagReport(
                         .toList()
                 : IntStream.range(0, names.size())
                         .mapToObj(index -> new TagCount(
-                                names.get(index), scope.discloseCount(page.totals.counts()[index]), null, null))
+                                names.get(index),
+                                scope.discloseCount(page.totals.counts()[index]),
+                                null,
+                                null))
                         .toList();
     }
 

@@ -29,7 +29,9 @@ final class TopTagPruning {
 
     /** Even exact totals lack the tags without a user of the audience, which follow the others if those are too few. A full page may lack any tag. */
     static boolean needsSecondPass(TagQuery pass, TagTotals totals) {
-        return totals.maxError() > 0 || totals.counts().length < pass.pruningDivisor() / DIVISOR_PER_TAG || totals.counts().length == pass.limit();
+        return totals.maxError() > 0
+                || totals.counts().length < pass.pruningDivisor() / DIVISOR_PER_TAG
+                || totals.counts().length == pass.limit();
     }
 
     /** Returns an exact query that covers the {@code top} largest tags, given the inexact totals of {@code firstPass}. */
