@@ -77,7 +77,7 @@ class TagRangeSlicingTest {
     @Test
     void namesThatLackTheFormOfTheBoundsAreSlicedToo() {
         String expression = IntStream.range(0, OPERAND_COUNT)
-                .mapToObj(index -> "sliced0x1 TO sliced" + (FOREIGN_TAG_COUNT - index) + "x1")
+                .mapToObj(index -> "sliced0x TO sliced" + (FOREIGN_TAG_COUNT - index) + "x")
                 .collect(Collectors.joining(", ", "ANY(sliced" + FOREIGN_TAG_COUNT + ", ", ")"));
 
         assertThat(countSlices(expression)).isGreaterThanOrEqualTo(OPERAND_COUNT * FOREIGN_TAG_COUNT / 11_000);
