@@ -1,5 +1,6 @@
 package io.orthant.server.http;
 
+import com.sun.management.UnixOperatingSystemMXBean;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
@@ -45,6 +46,7 @@ import io.orthant.server.runtime.Workers;
 import io.orthant.server.security.AuditLog;
 import io.orthant.server.security.NodeSecurity;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.time.Instant;
@@ -112,7 +114,13 @@ public final class HttpServer implements AutoCloseable {
                 budget,
                 clientId -> environment.workers().getScheduler().createAccount(Workers.Priority.WRITE, clientId),
                 services.voterReporter()::explainError);
-        return listen(options.bindAddress(), security.getHttpContext(), dispatcher, environment.memory(), metrics);
+        return listen(
+                options.bindAddress(),
+                security.getHttpContext(),
+                dispatcher,
+                environment.memory(),
+                getMaxConnectionCount(),
+                metrics);
     }
 
     /** Returns everything that a node serves. */
@@ -145,11 +153,19 @@ public final class HttpServer implements AutoCloseable {
                 .toList();
     }
 
+    /** The node stops if it cannot open a log file, so clients get at most half of the process's file descriptors. */
+    private static long getMaxConnectionCount() {
+        return ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean system
+                ? system.getMaxFileDescriptorCount() / 2
+                : Long.MAX_VALUE;
+    }
+
     static HttpServer listen(
             InetSocketAddress address,
             @Nullable SslContext tls,
             EndpointRouter dispatcher,
             MemoryPools memory,
+            long maxConnectionCount,
             MeterRegistry metrics)
             throws IOException {
         EventLoopGroup threads = new MultiThreadIoEventLoopGroup(
@@ -164,7 +180,7 @@ public final class HttpServer implements AutoCloseable {
                 .option(
                         ChannelOption.RECVBUF_ALLOCATOR,
                         new ServerChannelRecvByteBufAllocator().maxMessagesPerRead(MAX_ACCEPTS_PER_BATCH))
-                .childHandler(new ConnectionInitializer(tls, dispatcher, memory, metrics))
+                .childHandler(new ConnectionInitializer(tls, dispatcher, memory, maxConnectionCount, metrics))
                 .bind(address)
                 .awaitUninterruptibly();
         if (!binding.isSuccess()) {
@@ -213,10 +229,16 @@ public final class HttpServer implements AutoCloseable {
         private final EndpointRouter dispatcher;
         private final TrafficMeter trafficMeter;
         private final MemoryPool connectionMemory;
+        private final long maxConnectionCount;
         private final RequestBodyBudget headerBudget;
 
         ConnectionInitializer(
-                @Nullable SslContext tls, EndpointRouter dispatcher, MemoryPools memory, MeterRegistry metrics) {
+                @Nullable SslContext tls,
+                EndpointRouter dispatcher,
+                MemoryPools memory,
+                long maxConnectionCount,
+                MeterRegistry metrics) {
+            this.maxConnectionCount = maxConnectionCount;
             connectionMemory = memory.getPool(MemoryUse.HTTP_CONNECTIONS);
             headerBudget = new RequestBodyBudget(memory.getPool(MemoryUse.HTTP_HEADERS));
             this.tls = tls;
@@ -230,7 +252,8 @@ public final class HttpServer implements AutoCloseable {
 
         @Override
         protected void initChannel(Channel channel) {
-            if (!connectionMemory.tryReserve(BYTES_PER_CONNECTION)) {
+            if (connectionMemory.getUsedBytes() / BYTES_PER_CONNECTION >= maxConnectionCount
+                    || !connectionMemory.tryReserve(BYTES_PER_CONNECTION)) {
                 channel.close();
                 return;
             }

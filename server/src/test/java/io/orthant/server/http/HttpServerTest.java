@@ -141,7 +141,7 @@ class HttpServerTest {
                 budget,
                 _ -> Runnable::run,
                 error -> error);
-        server = HttpServer.listen(address, null, dispatcher, new MemoryPools(1 << 30), metrics);
+        server = HttpServer.listen(address, null, dispatcher, new MemoryPools(1 << 30), Long.MAX_VALUE, metrics);
     }
 
     @AfterEach
@@ -307,6 +307,20 @@ class HttpServerTest {
         assertThat(exchange("GET /v1/tags?" + "tags=a&".repeat(1200) + "tags=z HTTP/1.1\r\n" + CLOSE + "\r\n"))
                 .startsWith("HTTP/1.1 200")
                 .contains("\r\n\r\n1201");
+    }
+
+    @Test
+    void closesConnectionsBeyondItsShareOfFileDescriptors() throws IOException {
+        server.close();
+        InetSocketAddress address = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
+        server = HttpServer.listen(address, null, dispatcher, new MemoryPools(1 << 30), 1, new SimpleMeterRegistry());
+
+        try (Socket first = sendText(formatPost("/echo", "", "{}"))) {
+            assertThat(first.getInputStream().readNBytes(12)).asString().isEqualTo("HTTP/1.1 200");
+            try (Socket second = sendText("")) {
+                assertThat(second.getInputStream().read()).isEqualTo(-1);
+            }
+        }
     }
 
     @Test

@@ -24,7 +24,9 @@ import io.orthant.server.simulated.SimulatedDisk;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -47,6 +49,37 @@ class SegmentLifecycleTest extends ReplicaHostFixture {
         simulation.waitUntil(() -> !listFiles("n2", "quarantine-segment-").isEmpty(), TIMEOUT);
         awaitCount(0, 1000, "n2");
         assertThat(getDamageCount("n2")).isOne();
+    }
+
+    @Test
+    void checkpointsGoOnWithDeltaFilesIfTheDiskLacksSpaceForABaseFile() {
+        for (int round = 0; round < 200; round++) {
+            addScatteredUsers("base:" + round);
+        }
+        simulation.runFor(Duration.ofMinutes(40));
+        String baseName = listFiles("n1", "segment-").stream()
+                .max(Comparator.comparingInt(name -> getDisk("n1").getContent(name).length))
+                .orElseThrow();
+        int baseBytes = getDisk("n1").getContent(baseName).length;
+
+        for (int round = 0; round < 100; round++) {
+            getDisk("n1").setFreeBytes(baseBytes * 3L / 4);
+            addScatteredUsers("delta:" + round);
+        }
+
+        assertThat(listFiles("n1", "segment-")).contains(baseName);
+    }
+
+    private void addScatteredUsers(String tag) {
+        long[] userIds =
+                new SplittableRandom(tag.hashCode()).longs(8000, 0, 1 << 20).toArray();
+        UpdateBatch batch = new UpdateBatch.Builder()
+                .append(Kind.ADD, tag, IdSet.of(userIds))
+                .build();
+        assertThat(propose(
+                        0, new Write(IdInterval.ALL, "producer", ++sequence, new Operation.Update(batch.getBytes()))))
+                .isEqualTo(Outcome.DONE);
+        simulation.runFor(Duration.ofSeconds(2));
     }
 
     @Test

@@ -10,6 +10,7 @@ import io.orthant.bitmap.storage.RangeStore;
 import io.orthant.bitmap.storage.UnreadableTagException;
 import io.orthant.server.replica.group.Applier;
 import io.orthant.server.replica.group.Replica;
+import io.orthant.server.replica.limits.DiskSpace;
 import io.orthant.server.replica.range.RangeImage;
 import io.orthant.server.replica.state.RangeState;
 import io.orthant.server.replica.store.CompactionPolicy;
@@ -68,6 +69,7 @@ final class CheckpointJob {
             RangeState state,
             boolean forcesCompaction,
             boolean defersCompaction,
+            DiskSpace diskSpace,
             Consumer<Result> callback) {
         this.environment = environment;
         this.segmentFiles = segmentFiles;
@@ -83,12 +85,18 @@ final class CheckpointJob {
         } else if (isUrgent) {
             retainedCount = oldFiles.size();
         } else {
-            retainedCount = CompactionPolicy.countRetainedFiles(
+            int count = CompactionPolicy.countRetainedFiles(
                     oldFiles.stream()
                             .mapToLong(SegmentFile::getExpandedByteCount)
                             .toArray(),
                     replica.getRaft().getLog().getBytesBetween(persistence.getImageIndex(), image.index()),
                     defersCompaction);
+            // A base file that cannot be written would keep the log from being released.
+            long oldBytes =
+                    oldFiles.stream().mapToLong(SegmentFile::getByteCount).sum();
+            retainedCount = count > 0 || diskSpace.hasSpaceToReplace(oldBytes, oldBytes)
+                    ? count
+                    : Math.min(oldFiles.size(), CompactionPolicy.MAX_DELTA_FILE_COUNT);
         }
         boolean isPurging = retainedCount == 0
                 && !isUrgent

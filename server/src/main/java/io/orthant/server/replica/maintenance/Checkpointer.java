@@ -276,6 +276,7 @@ public final class Checkpointer {
                         state,
                         isCompaction,
                         rewriting.size() >= maxRunningCount - 1,
+                        memory.getDiskSpace(),
                         result -> finishCheckpoint(replica, result, isCompaction, startNanos));
                 if (job.writesBaseFile()) {
                     rewriting.add(replica);

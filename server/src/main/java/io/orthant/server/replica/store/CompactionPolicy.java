@@ -35,7 +35,7 @@ public final class CompactionPolicy {
     private static final int MERGE_FACTOR = 2;
 
     /** Bounds the open files, and the reads that one cold tag takes. */
-    private static final int MAX_DELTA_FILE_COUNT = 8;
+    public static final int MAX_DELTA_FILE_COUNT = 8;
 
     /** A range is filling while its users grow by this fraction within {@link #FILLING_MILLIS}. */
     private static final int FILLING_GROWTH_DIVISOR = 8;
