@@ -3,6 +3,7 @@ package io.orthant.bitmap.ids;
 import java.util.Arrays;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.UnaryOperator;
 
 /** Set algebra on {@link IdSet}s. A chunk that only one operand has is copied or skipped without decoding. */
 public final class IdSets {
@@ -12,6 +13,8 @@ public final class IdSets {
         INTERSECTION
     }
 
+    private static final int MAPPED_SLICE_BYTES = 256 << 10;
+
     private IdSets() {}
 
     /** Returns the remaining chunks of {@code cursor}. */
@@ -19,6 +22,26 @@ public final class IdSets {
         IdSet.Builder result = new IdSet.Builder();
         while (cursor.next()) {
             result.addChunk(cursor);
+        }
+        return result.build();
+    }
+
+    /** Returns the remaining chunks of {@code cursor} until they take {@code maxBytes}, and leaves it at the last of them. Empty at the end. */
+    public static IdSet collectSlice(IdSet.Cursor cursor, int maxBytes) {
+        IdSet.Builder result = new IdSet.Builder();
+        while (result.getByteCount() < maxBytes && cursor.next()) {
+            result.addChunk(cursor);
+        }
+        return result.build();
+    }
+
+    /** Returns the union of {@code mapper}'s results for slices of {@code cursor}. Each result must lie within the chunks of its slice. */
+    public static IdSet mapSlices(IdSet.Cursor cursor, UnaryOperator<IdSet> mapper) {
+        IdSet.Builder result = new IdSet.Builder();
+        for (IdSet slice; !(slice = collectSlice(cursor, MAPPED_SLICE_BYTES)).isEmpty(); ) {
+            for (IdSet.Cursor chunk = mapper.apply(slice).openCursor(); chunk.next(); ) {
+                result.addChunk(chunk);
+            }
         }
         return result.build();
     }

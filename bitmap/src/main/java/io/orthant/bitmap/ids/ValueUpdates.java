@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.LongStream;
 
@@ -16,29 +17,41 @@ public final class ValueUpdates {
         }
     }
 
+    /** Code that converts many pairs to objects does so in slices of this many. */
+    public static final int MAX_SLICE_PAIRS = 4_096;
+
     private ValueUpdates() {}
 
     /** Returns the pairs in the order of their IDs. In a kind without values, each has 0. */
     public static List<Pair> listPairs(UpdateBatch.Cursor update) {
         List<Pair> pairs = new ArrayList<>();
-        boolean hasValues = update.getKind().hasValues();
-        for (Object userId : listIds(update.getIds())) {
-            pairs.add(new Pair(userId, hasValues ? update.getValue(pairs.size()) : 0));
-        }
+        forEachPair(update, pairs::add);
         return pairs;
+    }
+
+    /** Like {@link #listPairs}, without holding them all. */
+    public static void forEachPair(UpdateBatch.Cursor update, Consumer<Pair> action) {
+        boolean hasValues = update.getKind().hasValues();
+        int[] rank = {0};
+        forEachId(
+                update.getIds(), userId -> action.accept(new Pair(userId, hasValues ? update.getValue(rank[0]++) : 0)));
     }
 
     /** Returns the IDs in the form of {@link Pair#userId}. */
     public static List<Object> listIds(IdSet.Cursor ids) {
         List<Object> userIds = new ArrayList<>();
+        forEachId(ids, userIds::add);
+        return userIds;
+    }
+
+    private static void forEachId(IdSet.Cursor ids, Consumer<Object> action) {
         while (ids.next()) {
             if (ids.hasStrings()) {
-                userIds.addAll(ids.readStrings());
+                ids.readStrings().forEach(action);
             } else {
-                ids.forEachId(userIds::add);
+                ids.forEachId(action::accept);
             }
         }
-        return userIds;
     }
 
     /** Returns {@code batch} without the IDs that {@code selector} returns for each update. An addition that loses all still creates its tag. */

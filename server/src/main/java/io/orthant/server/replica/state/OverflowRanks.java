@@ -2,6 +2,7 @@ package io.orthant.server.replica.state;
 
 import io.orthant.bitmap.IdInterval;
 import io.orthant.bitmap.ids.IdSet;
+import io.orthant.bitmap.ids.StringId;
 import io.orthant.bitmap.ids.UpdateBatch;
 import io.orthant.bitmap.ids.UpdateBatch.Kind;
 import io.orthant.bitmap.ids.ValueUpdates;
@@ -9,10 +10,14 @@ import io.orthant.bitmap.ids.ValueUpdates.Pair;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
 
 /**
@@ -21,7 +26,30 @@ import java.util.TreeMap;
  * after a split, either half can answer a duplicate with the ranks of the former range.
  */
 public final class OverflowRanks {
-    private record Increment(String tag, Pair pair) {}
+    /** The overflowed pairs of one tag, which may repeat. */
+    private static final class PairMultiset {
+        private static final Comparator<Pair> ORDER = Comparator.comparingLong(Pair::getPosition)
+                .thenComparingLong(Pair::millionths)
+                .thenComparing((left, right) ->
+                        left.userId() instanceof StringId userId ? userId.compareTo((StringId) right.userId()) : 0);
+
+        final List<Pair> pairs = new ArrayList<>(1);
+
+        /** At the index where a search finds a pair, how many of its copies are left. */
+        private int[] remainingCounts = {};
+
+        /** Must follow the last addition to {@link #pairs}. */
+        void countCopies() {
+            pairs.sort(ORDER);
+            remainingCounts = new int[pairs.size()];
+            pairs.forEach(pair -> remainingCounts[Collections.binarySearch(pairs, pair, ORDER)]++);
+        }
+
+        boolean tryRemove(Pair pair) {
+            int index = Collections.binarySearch(pairs, pair, ORDER);
+            return index >= 0 && remainingCounts[index]-- > 0;
+        }
+    }
 
     private final IdInterval interval;
     private final long incrementCount;
@@ -40,22 +68,30 @@ public final class OverflowRanks {
 
     /** Encodes the ranks of {@code overflows} in {@code part}, which is all of a write inside {@code interval}. */
     static byte[] encodeRanks(IdInterval interval, UpdateBatch part, UpdateBatch overflows) {
-        Map<Increment, Integer> remainingCounts = new HashMap<>();
-        listIncrements(overflows).forEach(increment -> remainingCounts.merge(increment, 1, Integer::sum));
+        Map<String, PairMultiset> overflowsByTag = new HashMap<>();
+        for (UpdateBatch.Cursor update = overflows.openCursor(); update.next(); ) {
+            ValueUpdates.forEachPair(
+                    update, overflowsByTag.computeIfAbsent(update.getTag(), _ -> new PairMultiset()).pairs::add);
+        }
+        overflowsByTag.values().forEach(PairMultiset::countCopies);
         IdSet.Builder ranks = new IdSet.Builder();
-        long rank = 0;
-        for (Increment increment : listIncrements(part)) {
-            if (remainingCounts.getOrDefault(increment, 0) > 0) {
-                remainingCounts.merge(increment, -1, Integer::sum);
-                ranks.add(rank);
+        long[] rank = {0};
+        for (UpdateBatch.Cursor update = part.openCursor(); update.next(); ) {
+            if (update.getKind() == Kind.INCREMENT) {
+                PairMultiset remaining = overflowsByTag.get(update.getTag());
+                ValueUpdates.forEachPair(update, pair -> {
+                    if (remaining != null && remaining.tryRemove(pair)) {
+                        ranks.add(rank[0]);
+                    }
+                    rank[0]++;
+                });
             }
-            rank++;
         }
         byte[] rankBytes = ranks.build().toBytes();
         return ByteBuffer.allocate(3 * Long.BYTES + rankBytes.length)
                 .putLong(interval.firstId())
                 .putLong(interval.lastId())
-                .putLong(rank)
+                .putLong(rank[0])
                 .put(rankBytes)
                 .array();
     }
@@ -73,26 +109,8 @@ public final class OverflowRanks {
                 .map(OverflowRanks::new)
                 .forEach(reply -> repliesByFirstId.put(reply.interval.firstId(), reply));
         for (UpdateBatch.Cursor update = batch.openCursor(); update.next(); ) {
-            if (update.getKind() != Kind.INCREMENT) {
-                continue;
-            }
-            List<OverflowRanks> selectingReplies = new ArrayList<>();
-            for (Pair pair : ValueUpdates.listPairs(update)) {
-                long position = pair.getPosition();
-                Map.Entry<Long, OverflowRanks> entry = repliesByFirstId.floorEntry(position);
-                OverflowRanks reply = entry == null ? null : entry.getValue();
-                if (reply != null
-                        && reply.interval.contains(position)
-                        && Arrays.binarySearch(reply.ranks, reply.nextRank++) >= 0) {
-                    if (reply.selectedPairs.isEmpty()) {
-                        selectingReplies.add(reply);
-                    }
-                    reply.selectedPairs.add(pair);
-                }
-            }
-            for (OverflowRanks reply : selectingReplies) {
-                ValueUpdates.appendPairs(reply.selected, update, reply.selectedPairs);
-                reply.selectedPairs.clear();
+            if (update.getKind() == Kind.INCREMENT) {
+                selectPairs(update, repliesByFirstId);
             }
         }
         return repliesByFirstId.values().stream()
@@ -101,14 +119,26 @@ public final class OverflowRanks {
                 .toList();
     }
 
-    private static List<Increment> listIncrements(UpdateBatch batch) {
-        List<Increment> increments = new ArrayList<>();
-        for (UpdateBatch.Cursor update = batch.openCursor(); update.next(); ) {
-            if (update.getKind() == Kind.INCREMENT) {
-                String tag = update.getTag();
-                ValueUpdates.listPairs(update).forEach(pair -> increments.add(new Increment(tag, pair)));
+    private static void selectPairs(UpdateBatch.Cursor update, NavigableMap<Long, OverflowRanks> repliesByFirstId) {
+        Set<OverflowRanks> selectingReplies = new LinkedHashSet<>();
+        ValueUpdates.forEachPair(update, pair -> {
+            Map.Entry<Long, OverflowRanks> entry = repliesByFirstId.floorEntry(pair.getPosition());
+            OverflowRanks reply = entry == null ? null : entry.getValue();
+            if (reply != null
+                    && reply.interval.contains(pair.getPosition())
+                    && Arrays.binarySearch(reply.ranks, reply.nextRank++) >= 0) {
+                if (reply.selectedPairs.size() == ValueUpdates.MAX_SLICE_PAIRS) {
+                    reply.appendSelectedPairs(update);
+                }
+                selectingReplies.add(reply);
+                reply.selectedPairs.add(pair);
             }
-        }
-        return increments;
+        });
+        selectingReplies.forEach(reply -> reply.appendSelectedPairs(update));
+    }
+
+    private void appendSelectedPairs(UpdateBatch.Cursor update) {
+        ValueUpdates.appendPairs(selected, update, selectedPairs);
+        selectedPairs.clear();
     }
 }
