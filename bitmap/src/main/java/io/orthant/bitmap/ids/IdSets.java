@@ -38,7 +38,9 @@ public final class IdSets {
     /** Returns the union of {@code mapper}'s results for slices of {@code cursor}. Each result must lie within the chunks of its slice. */
     public static IdSet mapSlices(IdSet.Cursor cursor, UnaryOperator<IdSet> mapper) {
         IdSet.Builder result = new IdSet.Builder();
-        for (IdSet slice; !(slice = collectSlice(cursor, MAPPED_SLICE_BYTES)).isEmpty(); ) {
+        for (IdSet slice = collectSlice(cursor, MAPPED_SLICE_BYTES);
+                !slice.isEmpty();
+                slice = collectSlice(cursor, MAPPED_SLICE_BYTES)) {
             for (IdSet.Cursor chunk = mapper.apply(slice).openCursor(); chunk.next(); ) {
                 result.addChunk(chunk);
             }

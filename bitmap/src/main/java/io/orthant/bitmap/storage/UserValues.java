@@ -51,9 +51,9 @@ public final class UserValues {
             pairsByRepeat.get(repeat).add(pair);
             OverflowedPair next = index + 1 < overflows.size() ? overflows.get(index + 1) : null;
             if (next != null && next.tag().equals(pair.tag())) {
- repeat = dictionary.getId(next.row()) == dictionary.getId(pair.row()) ? repeat + 1 : 0;
- } else {
- repeat = 0;
+                repeat = dictionary.getId(next.row()) == dictionary.getId(pair.row()) ? repeat + 1 : 0;
+            } else {
+                repeat = 0;
                 pairsByRepeat.forEach(pairs -> appendIncrements(batch, dictionary, pairs));
                 pairsByRepeat.clear();
             }
@@ -63,7 +63,9 @@ public final class UserValues {
     }
 
     private static byte[] encodeId(RowDictionary dictionary, int row) {
-        return RowValues.toIds(dictionary, new long[] {row}, new long[1]).getIds().toBytes();
+        return RowValues.toIds(dictionary, new long[] {row}, new long[1])
+                .getIds()
+                .toBytes();
     }
 
     /** {@code pairs} have one tag and distinct IDs. */

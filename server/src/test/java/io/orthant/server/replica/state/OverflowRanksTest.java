@@ -61,8 +61,8 @@ class OverflowRanksTest {
                     hasStringIds
                             ? IdValues.ofStrings(
                                     Arrays.stream(users)
-                                            .mapToObj(user ->
-                                                    new StringId(user / 3, ("" + user).getBytes(StandardCharsets.UTF_8)))
+                                            .mapToObj(user -> new StringId(
+                                                    user / 3, ("" + user).getBytes(StandardCharsets.UTF_8)))
                                             .toList(),
                                     values,
                                     false)
