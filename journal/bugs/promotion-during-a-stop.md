@@ -27,4 +27,4 @@ for the current one. That had announced its stop, and a node that is only restar
 Seed 1014666 at commit b922f599 showed a third way. A slow node acknowledged a stop notice after its sender had restarted. The new process kept that as an answer, and at its own stop, beside that node
 now dead, demoted nobody. A process now ignores acknowledgements before its own stop. `acknowledgementOfAnEarlierStopIsNoAnswerToTheNext` fails without that.
 
-One that is late enough to arrive during the next stop still counts, which needs two stops of a node within one message's delay. Closing that needs the run ID in the acknowledgement.
+One that is late enough to arrive during the next stop still counts, which needs two stops of a node within one message's delay. The [run ID in the acknowledgement](acknowledgement-during-the-next-stop.md) has closed that.

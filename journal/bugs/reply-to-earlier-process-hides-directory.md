@@ -7,7 +7,7 @@ It took that reply's cursor, so it never asked for the entries before it, among 
 
 **Fix.** A process takes no cursor from a controller before it has sent a report. Its first report thus asks for the whole directory. The cursor of a peer had such a condition already.
 
-**What remains.** From reading: the reply to that first report could be lost while an earlier process's reply arrives after it. Closing that needs the request's cursor in the reply. A restart of the node ends the state.
+**What remains.** From reading: the reply to that first report could be lost while an earlier process's reply arrives after it. The [request's cursor in the reply](late-reply-after-a-lost-one.md) has closed that.
 
 **Test.** `DelayedReportReplyTest`, which failed before the fix. Its first version only delayed a reply and waited for readiness, and passed without the fix. It now injects the reply, and checks the first report's cursor.
 The bug was not reproduced on real processes.

@@ -96,9 +96,17 @@ final class Candidate implements Role {
             return false;
         }
         List<Member> voters = configuration.getVoters();
-        // Both of two voters have every committed entry, so one that is known to be current admits any store.
-        return voters.stream().allMatch(voter -> voter.hasSettledStore(getGrant(voter)))
-                || (voters.size() == 2 && voters.stream().anyMatch(voter -> voter.isSettled() && hasNamedGrant(voter)));
+        return voters.stream().allMatch(voter -> voter.hasSettledStore(getGrant(voter))) || admitsNewStore(voters);
+    }
+
+    /**
+     * Both of two voters have every committed entry, so one that is known to be current admits any store. A replaced machine that still
+     * runs seems current too, which a group of three members must tolerate beside an empty disk.
+     */
+    private boolean admitsNewStore(List<Member> voters) {
+        return voters.size() == 2
+                && !configuration.hasDemotedMember()
+                && voters.stream().anyMatch(voter -> voter.isSettled() && hasNamedGrant(voter));
     }
 
     private void win(Map<Integer, Identity> holders) {

@@ -90,6 +90,18 @@ public record Configuration(long generation, List<Member> members, int nextRepli
         return true;
     }
 
+    public boolean hasDemotedMember() {
+        return members.stream().anyMatch(member -> member.status() == Status.DEMOTED);
+    }
+
+    /** Returns the nodes of the voters and of a demoted member, which becomes a voter again. */
+    public List<String> listPermanentNodeIds() {
+        return members.stream()
+                .filter(member -> member.status() != Status.LEARNER)
+                .map(Member::nodeId)
+                .toList();
+    }
+
     public @Nullable Member findMember(int replicaId) {
         for (Member member : members) {
             if (member.replicaId() == replicaId) {

@@ -148,7 +148,9 @@ public final class Leader implements Role {
             Member member = progress.member;
             if (progress.silentTicks >= LIVE_TICKS
                     && isReportedAbsent(member)
-                    && configuration.canLeaveThreeVoters(member)) {
+                    && configuration.canLeaveThreeVoters(member)
+                    // Otherwise the reporter may have exited, and the entry could not commit without it.
+                    && hasInSyncQuorum(configuration)) {
                 return configuration.withMember(
                         member.withStatus(member.isSettled() ? Status.PENDING : Status.DEMOTED));
             }
@@ -159,7 +161,7 @@ public final class Leader implements Role {
             }
         }
         // An entry that cannot commit would only raise the demands on the next election.
-        if (!configuration.hasQuorum(voter -> isInSync(voter.replicaId()))) {
+        if (!hasInSyncQuorum(configuration)) {
             return null;
         }
         for (Progress progress : progresses.values()) {
@@ -173,6 +175,10 @@ public final class Leader implements Role {
             }
         }
         return null;
+    }
+
+    public boolean hasInSyncQuorum(Configuration configuration) {
+        return configuration.hasQuorum(voter -> isInSync(voter.replicaId()));
     }
 
     /** Returns whether a voter that is about to stop has asked for the demotion of {@code member}. */
@@ -352,7 +358,10 @@ public final class Leader implements Role {
             return;
         }
         progress.isServingReads = response.isServingReads();
-        progress.absentVoterId = response.absentVoterId();
+        // A delayed response from before a demotion must not withdraw the report.
+        if (response.matchIndex() >= progress.matchIndex) {
+            progress.absentVoterId = response.absentVoterId();
+        }
         progress.echoedRound = Math.max(progress.echoedRound, response.round());
         if (response.matchIndex() > progress.matchIndex) {
             progress.hasAcceptedEntries = true;

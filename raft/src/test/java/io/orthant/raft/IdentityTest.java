@@ -239,6 +239,53 @@ class IdentityTest {
         assertThat(group.getNode(1).getLog().getLatestConfiguration()).isEqualTo(TestGroup.THREE_VOTERS);
     }
 
+    @Test
+    void reportOfAVoterThatHasExitedDemotesNobody() {
+        group.elect(1);
+        group.getNode(2).setAbsentVoterId(3);
+        group.runTicks(10);
+        group.isolatedIds.add(2);
+        group.runTicks(40);
+
+        group.isolatedIds.add(3);
+        group.runTicks(15);
+
+        assertThat(group.getNode(1).getLog().getLatestConfiguration()).isEqualTo(TestGroup.THREE_VOTERS);
+    }
+
+    @Test
+    void delayedResponseOfTheStoppedVoterDoesNotEndTheDemotion() {
+        group.elect(1);
+        RaftNode leader = group.getNode(1);
+        long index = leader.getCommitIndex();
+        RaftMessage delayed = new RaftMessage.AppendAccepted(
+                leader.getTerm(), index, index, 0, false, 0, group.getNode(2).getIdentity());
+        group.isolatedIds.add(3);
+        group.getNode(2).setAbsentVoterId(3);
+        group.runTicks(40);
+        group.isolatedIds.add(2);
+
+        leader.handleMessage(2, delayed);
+        group.runTicks(2);
+
+        assertThat(group.getMember(1, 3).status()).isEqualTo(Status.DEMOTED);
+    }
+
+    /** Replica 1 equals a replaced machine that still runs, and has missed the writes of its successor and replica 2. */
+    @Test
+    void twoVotersBesideADemotedOneAdmitNoEmptyDisk() {
+        group.elect(1);
+        group.isolatedIds.add(3);
+        group.getNode(2).setAbsentVoterId(3);
+        group.runTicks(40);
+        assertThat(group.getMember(2, 3).status()).isEqualTo(Status.DEMOTED);
+
+        group.replaceDisk(2);
+        group.runTicks(200);
+
+        assertThat(group.getLeaderIds()).isEmpty();
+    }
+
     /** Returns replica 1, which replica 3 has replaced. It reaches only replica 2, which has forgotten its vote. */
     private Leader deposeLeaderAndRollBackVoter() {
         Leader staleLeader = group.elect(1);

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.orthant.server.placement.cluster.PlacementMessages.Cursor;
 import io.orthant.server.placement.cluster.PlacementMessages.NodeReport;
 import io.orthant.server.placement.cluster.PlacementMessages.ReportReply;
+import io.orthant.server.simulated.SimulatedNetwork.Interceptor;
 import io.orthant.server.transport.Transport.Lane;
 import java.util.ArrayList;
 import java.util.List;
@@ -39,5 +40,38 @@ class DelayedReportReplyTest {
         assertThat(requestedCursors.getFirst()).isEqualTo(Cursor.NONE);
         assertThat(requestedCursors.getLast()).isNotEqualTo(Cursor.NONE);
         assertThat(cluster.getView("n4").isReady()).isTrue();
+    }
+
+    @Test
+    void replyToAnEarlierProcessDoesNotReplaceTheLostReplyToTheFirstReport() {
+        List<ReportReply> replies = new ArrayList<>();
+        cluster.simulation.getNetwork().setInterceptor((_, receiverNodeId, message) -> {
+            if (receiverNodeId.equals("n4") && message instanceof ReportReply reply) {
+                replies.add(reply);
+            }
+            return 0;
+        });
+        cluster.runFor(5);
+        ReportReply earlierReply = replies.getLast();
+        cluster.killNode("n4");
+        cluster.getNode("n4").machine().getDisk().flipBit("cluster-directory");
+        List<Cursor> requestedCursors = new ArrayList<>();
+        cluster.simulation.getNetwork().setInterceptor((senderNodeId, receiverNodeId, message) -> {
+            if (senderNodeId.equals("n4") && message instanceof NodeReport report) {
+                requestedCursors.add(report.request().cursor());
+            }
+            return receiverNodeId.equals("n4") && message instanceof ReportReply && !message.equals(earlierReply)
+                    ? Interceptor.DROP
+                    : 0;
+        });
+        cluster.restartNode("n4");
+        cluster.runFor(2);
+        assertThat(requestedCursors).isNotEmpty();
+
+        assertThat(cluster.getNode("n0").process().getTransport().send("n4", Lane.INTERACTIVE, earlierReply))
+                .isTrue();
+        cluster.runFor(2);
+
+        assertThat(requestedCursors).containsOnly(Cursor.NONE);
     }
 }

@@ -80,7 +80,10 @@ final class ElectionRules {
                 .allMatch(voter -> voter.status() != Status.PENDING_NEW_STORE
                         && voter.identity().storeId()
                                 == getIdentity(rangeId, voter).storeId());
-        return settledCount > voters.size() / 2 || isUnanimous || (voters.size() == 2 && settledCount == 1);
+        boolean isPair = voters.size() == 2
+                && ReplicaLogs.getLatestConfiguration(candidate).members().stream()
+                        .noneMatch(member -> member.status() == Status.DEMOTED);
+        return settledCount > voters.size() / 2 || isUnanimous || (isPair && settledCount == 1);
     }
 
     /** A node without a replica has promised nothing in that range, unless it has lost or deleted the replica. */

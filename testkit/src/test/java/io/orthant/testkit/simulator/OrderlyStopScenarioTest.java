@@ -20,7 +20,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** The voter n3 is down while the leader n1 or the follower n2 stops. No repair replaces n3, as in a cluster of three nodes. */
+/** The voter n3 is down while the leader n1 or the follower n2 stops. The spare nodes get no snapshot, so no repair replaces n3, as in a cluster of three nodes. */
 class OrderlyStopScenarioTest {
     private static final long ABSENCE_MILLIS = 31_000;
 
@@ -31,7 +31,7 @@ class OrderlyStopScenarioTest {
     void splitRange() {
         scenario.splitRange(Scenario.RIGHT_RANGE_ID);
         scenario.runForMillis(1000);
-        dropMessages(MoveDirective.class);
+        delayMessages((_, _, _) -> 0);
     }
 
     @ParameterizedTest
@@ -43,7 +43,7 @@ class OrderlyStopScenarioTest {
 
         assertRangesServe();
         assertThat(ReplicaLogs.getLatestConfiguration(scenario.getNode(nodeId).findReplica(0))
-                        .members())
+                        .getVoters())
                 .hasSize(3)
                 .allMatch(Member::isSettled);
         scenario.getNode(nodeId).getMachine().killProcess();
@@ -56,11 +56,7 @@ class OrderlyStopScenarioTest {
     @Test
     void delayedFrameOfTheDeadVoterIsNoAnswerToTheStop() {
         long delayNanos = Duration.ofMillis(300).toNanos();
-        scenario.simulation
-                .getNetwork()
-                .setInterceptor((senderNodeId, _, message) -> message instanceof MoveDirective
-                        ? Interceptor.DROP
-                        : senderNodeId.equals("n3") ? delayNanos : 0);
+        delayMessages((senderNodeId, _, _) -> senderNodeId.equals("n3") ? delayNanos : 0);
         scenario.runForMillis(2000);
         killThirdVoter(0);
 
@@ -100,7 +96,6 @@ class OrderlyStopScenarioTest {
 
     @Test
     void rangesServeAfterAnOrderlyRebootDuringTheirRepair() {
-        dropMessages(SnapshotOffer.class);
         killThirdVoter(ABSENCE_MILLIS + 5000);
         assertThat(ReplicaLogs.getLatestConfiguration(scenario.getNode("n1").findReplica(0))
                         .members())
@@ -173,15 +168,14 @@ class OrderlyStopScenarioTest {
     @Test
     void delayedStopNoticeDoesNotHideAFurtherCrash() {
         long delayNanos = Duration.ofSeconds(9).toNanos();
-        scenario.simulation.getNetwork().setInterceptor((_, _, message) -> switch (message) {
-            case MoveDirective _ -> Interceptor.DROP;
+        delayMessages((_, _, message) -> switch (message) {
             case StopNotice _ -> delayNanos;
             default -> 0;
         });
         stopOrderly(absentNode);
         absentNode.start();
         scenario.runForMillis(12_000);
-        dropMessages(MoveDirective.class);
+        delayMessages((_, _, _) -> 0);
         killThirdVoter(0);
 
         rebootOrderly("n2");
@@ -194,14 +188,13 @@ class OrderlyStopScenarioTest {
     @Test
     void delayedFrameOfAStoppedProcessDoesNotHideAFurtherCrash() {
         long delayNanos = Duration.ofSeconds(9).toNanos();
-        scenario.simulation.getNetwork().setInterceptor((senderNodeId, _, message) -> switch (message) {
-            case MoveDirective _ -> Interceptor.DROP;
+        delayMessages((senderNodeId, _, message) -> switch (message) {
             case RaftFrame _ when senderNodeId.equals("n3") -> delayNanos;
             default -> 0;
         });
         scenario.runForMillis(2500);
         stopOrderly(absentNode);
-        dropMessages(MoveDirective.class);
+        delayMessages((_, _, _) -> 0);
         absentNode.start();
         scenario.runForMillis(4000);
         killThirdVoter(6000);
@@ -216,8 +209,7 @@ class OrderlyStopScenarioTest {
     @Test
     void acknowledgementOfAnEarlierStopIsNoAnswerToTheNext() {
         long delayNanos = Duration.ofSeconds(2).toNanos();
-        scenario.simulation.getNetwork().setInterceptor((_, _, message) -> switch (message) {
-            case MoveDirective _ -> Interceptor.DROP;
+        delayMessages((_, _, message) -> switch (message) {
             case StopAcknowledgement _ -> delayNanos;
             default -> 0;
         });
@@ -226,7 +218,7 @@ class OrderlyStopScenarioTest {
         scenario.runForMillis(100);
         follower.restart();
         scenario.runForMillis(5000);
-        dropMessages(MoveDirective.class);
+        delayMessages((_, _, _) -> 0);
         killThirdVoter(0);
 
         rebootOrderly("n2");
@@ -235,15 +227,49 @@ class OrderlyStopScenarioTest {
         scenario.healAndCheck();
     }
 
+    @Test
+    void acknowledgementOfAnEarlierStopThatArrivesDuringTheNextIsNoAnswer() {
+        SimulatedNode follower = scenario.getNode("n2");
+        stopOrderly(follower);
+        StopAcknowledgement earlier =
+                scenario.listMessagesTo("n2", StopAcknowledgement.class).getLast();
+        follower.start();
+        scenario.runForMillis(5000);
+        delayMessages((senderNodeId, _, message) ->
+                senderNodeId.equals("n3") && !message.equals(earlier) ? Interceptor.DROP : 0);
+
+        follower.stopOrderly(() -> {});
+        scenario.runForMillis(100);
+        scenario.replayMessage("n3", "n2", earlier);
+        killThirdVoter(8000);
+        reboot(follower);
+
+        assertRangesServe();
+        scenario.healAndCheck();
+    }
+
+    @Test
+    void leaderIgnoresADirectiveThatRemovesTheThirdVoterWithoutAReplacement() {
+        long generation = scenario.getNode("n1").findReplica(0).getDescriptor().getGeneration();
+
+        scenario.replayMessage("n6", "n1", new MoveDirective(0, generation, List.of("n1", "n2"), "n1", List.of()));
+
+        assertThat(scenario.getNode("n1").findReplica(0).getDescriptor().getGeneration())
+                .isEqualTo(generation);
+    }
+
     private void killThirdVoter(long absenceMillis) {
         absentNode.getMachine().killProcess();
         scenario.runForMillis(absenceMillis);
     }
 
-    private void dropMessages(Class<? extends Record> messageType) {
+    private void delayMessages(Interceptor delays) {
         scenario.simulation
                 .getNetwork()
-                .setInterceptor((_, _, message) -> messageType.isInstance(message) ? Interceptor.DROP : 0);
+                .setInterceptor((senderNodeId, receiverNodeId, message) ->
+                        message instanceof SnapshotOffer && !receiverNodeId.equals("n3")
+                                ? Interceptor.DROP
+                                : delays.getExtraDelayNanos(senderNodeId, receiverNodeId, message));
     }
 
     private void rebootOrderly(String nodeId) {

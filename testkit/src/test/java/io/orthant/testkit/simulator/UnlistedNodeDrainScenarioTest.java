@@ -76,7 +76,11 @@ class UnlistedNodeDrainScenarioTest {
     private static Record removeMemberRecords(Record message) {
         return switch (message) {
             case ReportReply reply ->
-                new ReportReply(removeMemberRecords(reply.delta()), reply.nodeCount(), reply.confirmedNanos());
+                new ReportReply(
+                        removeMemberRecords(reply.delta()),
+                        reply.nodeCount(),
+                        reply.confirmedNanos(),
+                        reply.requestCursor());
             case DirectoryReply reply -> new DirectoryReply(removeMemberRecords(reply.delta()));
             default -> message;
         };

@@ -11,6 +11,7 @@ import io.orthant.server.placement.cluster.PlacementMessages.MoveDirective;
 import io.orthant.server.placement.cluster.PlacementMessages.SplitDirective;
 import io.orthant.server.placement.cluster.PlacementMessages.SplitRefusal;
 import io.orthant.server.placement.directory.Directory;
+import io.orthant.server.placement.policy.ClusterModel;
 import io.orthant.server.placement.policy.SplitPoints;
 import io.orthant.server.replica.range.LocalReplica;
 import io.orthant.server.replica.range.LocalReplicas;
@@ -80,6 +81,12 @@ public final class DirectiveExecutor {
         Set<String> voters = new LinkedHashSet<>(directive.voterNodeIds());
         Set<String> pendingVoters = pendingVotersByRangeId.get(directive.rangeId());
         if (replica == null || voters.equals(pendingVoters)) {
+            return;
+        }
+        // No plan lowers the number of replicas, except that of a 0.4.0 controller which has seen a demoted member.
+        int permanentCount =
+                replica.getDescriptor().configuration().listPermanentNodeIds().size();
+        if (voters.size() < Math.min(permanentCount, ClusterModel.MAX_REPLICAS)) {
             return;
         }
         if (pendingVoters != null || !hasExactVoters(replica.getDescriptor().configuration(), voters)) {

@@ -264,9 +264,12 @@ public final class DirectorySync {
                             + " with a new, empty data directory",
                     environment.nodeId());
         }
-        // An earlier reply answers an earlier process of this node, and its cursor covers changes that this one may
-        // lack.
-        if (hasReportedToController && !reply.delta().cursor().equals(Cursor.NONE)) {
+        // The cursor of a reply to an earlier process covers changes that this one may lack.
+        // A controller of release 0.4.0 sends no requestCursor.
+        boolean continuesCursor = reply.requestCursor() == null
+                ? hasReportedToController
+                : reply.requestCursor().equals(controllerCursor);
+        if (continuesCursor && !reply.delta().cursor().equals(Cursor.NONE)) {
             controllerCursor = reply.delta().cursor();
         }
         sendMembersIfMissing(controllerNodeId);

@@ -2,6 +2,7 @@ package io.orthant.server.placement.cluster;
 
 import io.orthant.bitmap.IdInterval;
 import io.orthant.client.ErrorCode;
+import io.orthant.server.codec.OptionalField;
 import io.orthant.server.placement.policy.SplitReason;
 import io.orthant.server.replica.range.NodeHealth;
 import io.orthant.server.transport.Transport.JoinMessage;
@@ -118,9 +119,13 @@ public final class PlacementMessages {
      *
      * @param nodeCount sets the report period, also while the delta is withheld
      * @param confirmedNanos on the receiver's clock; its metadata then has every change that was acknowledged before that time
+     * @param requestCursor that of the report, after which {@code delta} has all changes
      */
     public record ReportReply(
-            DirectoryDelta delta, int nodeCount, @Nullable Long confirmedNanos) {}
+            DirectoryDelta delta,
+            int nodeCount,
+            @Nullable Long confirmedNanos,
+            @OptionalField(1) @Nullable Cursor requestCursor) {}
 
     /**
      * Tells a leader which voters and leader its range should have. Like every directive, it holds only for the range's

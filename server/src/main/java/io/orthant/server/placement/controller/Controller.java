@@ -162,7 +162,11 @@ public final class Controller {
         transport.send(
                 nodeId,
                 Lane.INTERACTIVE,
-                new ReportReply(delta, directory.getNodes().size(), confirmedNanos));
+                new ReportReply(
+                        delta,
+                        directory.getNodes().size(),
+                        confirmedNanos,
+                        report.request().cursor()));
     }
 
     /** Its node stays down, since the state also tells whether the node can share a range with the controller's node. */

@@ -145,7 +145,11 @@ final class RangeTracker {
     /** Starts {@code assignment}, in place of any that its range has. */
     void startAssignment(Assignment assignment) {
         TrackedRange range = Objects.requireNonNull(rangesById.get(assignment.rangeId()));
-        LOGGER.debug("Range {} on {}: {}", assignment.rangeId(), range.info.getVoterNodeIds(), assignment);
+        LOGGER.debug(
+                "Range {} on {}: {}",
+                assignment.rangeId(),
+                range.getConfiguration().listPermanentNodeIds(),
+                assignment);
         environment
                 .metrics()
                 .counter(
@@ -180,7 +184,7 @@ final class RangeTracker {
 
     /** The leader first removes any learner. Does nothing unless another active voter is in sync. */
     private void startLeadershipTransfer(TrackedRange range) {
-        List<String> voters = range.info.getVoterNodeIds();
+        List<String> voters = range.getConfiguration().listPermanentNodeIds();
         voters.stream()
                 .filter(voter -> !voter.equals(range.getLeaderNodeId()))
                 .filter(range.info.inSyncNodeIds()::contains)
@@ -206,7 +210,7 @@ final class RangeTracker {
             if (assignment == null) {
                 continue;
             }
-            List<String> voters = range.info.getVoterNodeIds();
+            List<String> voters = range.getConfiguration().listPermanentNodeIds();
             boolean hasLostTarget = assignment.voterNodeIds().stream()
                     .anyMatch(nodeId -> !voters.contains(nodeId) && nodes.getCondition(nodeId) != Condition.ACTIVE);
             if (hasLostTarget || now - range.assignmentDeadlineNanos > 0) {
@@ -254,7 +258,7 @@ final class RangeTracker {
             boolean isSending = false;
             for (String nodeId : facts.voterNodeIds()) {
                 boolean isReceiving = range.assignment != null
-                        && !range.info.getVoterNodeIds().contains(nodeId);
+                        && !range.getConfiguration().listPermanentNodeIds().contains(nodeId);
                 moveSlotsByNodeId.merge(nodeId, isReceiving ? slotCount : 0, Integer::sum);
                 isSending |= isReceiving;
             }
@@ -276,7 +280,7 @@ final class RangeTracker {
         long now = environment.loop().getNanoTime();
         Assignment assignment = range.assignment;
         Mobility mobility = Mobility.FREE;
-        if (isBusy || assignment != null) {
+        if (isBusy || assignment != null || range.getConfiguration().hasDemotedMember()) {
             mobility = Mobility.BUSY;
         } else if (range.hasExtraMembers()) {
             mobility = Mobility.INTERRUPTED;
@@ -291,7 +295,7 @@ final class RangeTracker {
         return new RangeFacts(
                 range.getRangeId(),
                 range.info.descriptor().interval().getToId() == null,
-                assignment == null ? range.info.getVoterNodeIds() : assignment.voterNodeIds(),
+                assignment == null ? range.getConfiguration().listPermanentNodeIds() : assignment.voterNodeIds(),
                 assignment == null ? range.getLeaderNodeId() : assignment.leaderNodeId(),
                 range.info.inSyncNodeIds(),
                 mobility,
@@ -316,7 +320,7 @@ final class RangeTracker {
                 || !range.isMoving()
                 || DirectiveExecutor.hasExactVoters(range.getConfiguration(), range.stepVoterNodeIds)) {
             range.stepVoterNodeIds = assignment.selectNextVoters(
-                    range.info.getVoterNodeIds(),
+                    range.getConfiguration().listPermanentNodeIds(),
                     range.getLeaderNodeId(),
                     nodeId -> nodes.getFacts(nodeId, 0).zone());
         }

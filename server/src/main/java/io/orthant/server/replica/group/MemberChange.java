@@ -92,8 +92,10 @@ final class MemberChange {
             removalListener.accept(removedNodeId);
             removedNodeId = null;
         }
+        // A move waits for the promotion of a demoted member, which is neither a learner to remove nor a missing voter.
+        boolean isMoving = isActive() && !configuration.hasDemotedMember();
         for (Member member : configuration.members()) {
-            if (isActive() ? isReadyToLeave(configuration, member) : isExpired && member.status() == Status.LEARNER) {
+            if (isMoving ? isReadyToLeave(configuration, member) : isExpired && member.status() == Status.LEARNER) {
                 removeMember(configuration, member);
                 return;
             }
@@ -103,7 +105,7 @@ final class MemberChange {
             append(update);
             return;
         }
-        if (!isActive()) {
+        if (!isMoving) {
             return;
         }
         if (configuration.getVoterCount() > targetNodeIds.size()) {
@@ -137,7 +139,7 @@ final class MemberChange {
             if (leader.isTransferring()) {
                 term.scheduleFlush();
             }
-        } else if (hasInSyncQuorum(configuration.withoutMember(surplus))) {
+        } else if (leader.hasInSyncQuorum(configuration.withoutMember(surplus))) {
             if (configuration.canLeaveThreeVoters(surplus)) {
                 append(configuration.withMember(surplus.withStatus(Status.PENDING)));
             } else {
@@ -156,7 +158,7 @@ final class MemberChange {
             }
             if (member != null && !member.isVoter() && leader.isInSync(member.replicaId())) {
                 Configuration promoted = configuration.withVoter(member, leader.getIdentity(member.replicaId()));
-                if (hasInSyncQuorum(promoted)) {
+                if (leader.hasInSyncQuorum(promoted)) {
                     append(promoted);
                     return;
                 }
@@ -174,10 +176,6 @@ final class MemberChange {
         return configuration.getVoters().stream()
                 .map(Member::replicaId)
                 .allMatch(voterId -> !leader.isAdvancing(voterId) || leader.hasCommitted(voterId, index));
-    }
-
-    private boolean hasInSyncQuorum(Configuration configuration) {
-        return configuration.hasQuorum(voter -> leader.isInSync(voter.replicaId()));
     }
 
     private void removeMember(Configuration configuration, Member member) {

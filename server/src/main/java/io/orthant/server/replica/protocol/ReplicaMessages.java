@@ -2,6 +2,7 @@ package io.orthant.server.replica.protocol;
 
 import io.orthant.bitmap.IdInterval;
 import io.orthant.raft.RaftMessage;
+import io.orthant.server.codec.OptionalField;
 import io.orthant.server.replica.range.DiskLevel;
 import io.orthant.server.replica.range.LogPosition;
 import io.orthant.server.replica.range.LogRecords.DiskPosition;
@@ -144,8 +145,13 @@ public final class ReplicaMessages {
     /** The sender's process, which has {@code runId}, has begun an orderly stop. */
     public record StopNotice(long runId) {}
 
-    /** Shows that its sender ran after the stop began, which a frame does not, since it may have been delayed. */
-    public record StopAcknowledgement() {}
+    /**
+     * Shows that its sender ran after the stop began, which a frame does not, since it may have been delayed.
+     *
+     * @param runId that of the {@link StopNotice}
+     */
+    public record StopAcknowledgement(
+            @OptionalField(1) @Nullable Long runId) {}
 
     private ReplicaMessages() {}
 }

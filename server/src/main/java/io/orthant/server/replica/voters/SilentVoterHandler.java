@@ -56,7 +56,7 @@ public final class SilentVoterHandler {
         host.registerHandler(ReachabilityQuery.class, this::handleQuery);
         host.registerHandler(ReachabilityReply.class, this::handleReply);
         host.registerHandler(StopNotice.class, this::handleStopNotice);
-        host.registerHandler(StopAcknowledgement.class, (nodeId, _) -> handleStopAcknowledgement(nodeId));
+        host.registerHandler(StopAcknowledgement.class, this::handleStopAcknowledgement);
         host.repeatTask(ReplicaTicks.TICKS_PER_SECOND, this::queryLinks);
     }
 
@@ -92,12 +92,14 @@ public final class SilentVoterHandler {
 
     private void handleStopNotice(String senderNodeId, StopNotice notice) {
         host.getChannel().recordStopNotice(senderNodeId, notice.runId());
-        host.getTransport().send(senderNodeId, Transport.Lane.INTERACTIVE, new StopAcknowledgement());
+        host.getTransport().send(senderNodeId, Transport.Lane.INTERACTIVE, new StopAcknowledgement(notice.runId()));
     }
 
-    private void handleStopAcknowledgement(String senderNodeId) {
-        // An earlier one answers the notice of this node's previous process.
-        if (isStopping) {
+    private void handleStopAcknowledgement(String senderNodeId, StopAcknowledgement acknowledgement) {
+        // Any other answers the notice of this node's previous process. 0.4.0 sends no runId.
+        Long runId = acknowledgement.runId();
+        if (isStopping
+                && (runId == null || runId == host.getStore().getDiskIdentity().getRunId())) {
             answeredNodeIds.add(senderNodeId);
         }
     }
