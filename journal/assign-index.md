@@ -62,3 +62,14 @@ Nothing is evicted to make room, except an index that was idle for a minute, so 
 | Defer the assignments of a prefix, and subtract them in one pass | Any other update of those users under the prefix ends the deferral, so interleaved adds bring the same cost back. A partial index needs no order |
 | An unconditional removal for each tag | 16 bytes of heap per evicted tag and user, and every tag would be dirty |
 | A hard limit at each allocation of an index | Queued assignments would lose their index halfway. The limit is checked after each chunk and tile instead |
+
+CPU time per assigned user on a busy machine, 2^21 users, three runs each:
+
+| Tags; users per batch | 0.4.0, ns | With an index, ns | Without memory for one |
+|---|---|---|---|
+| 50; 4 | 655 to 713 | 657 to 822 | 28 µs for a batch of one user |
+| 50; 2,048 | 344 to 376 | 316 to 371 | 3 µs |
+| 30,000; 4 | 1,936 to 2,287 | 1,896 to 1,981 | 9 ms for a batch of one user |
+| 30,000; 2,048 | 1,017 to 1,557 | 1,339 to 1,369 | 50 µs |
+
+Adds and increments did not differ beyond the noise, which was up to a factor of 1.6 between runs.

@@ -35,4 +35,4 @@ with its edits. A bound of each tag's magnitude would spare that read, but would
 
 ## Check
 
-`MemoryPressureTest` applies random histories with and without memory, and compares digests and overflows after each step. 160 further seeds with evictions gave the same digests as release 0.4.0 without any.
+`BudgetIndependenceTest` applies random histories with and without memory, and compares digests and overflows after each step. 160 further seeds with evictions gave the same digests as release 0.4.0 without any.

@@ -30,4 +30,4 @@ Without an index, each request searches the tags of its prefix once. An index wi
 
 ## Tests
 
-`BoundedApplyTest`, all of whose cases failed before, and `MemoryPressureTest`.
+`BoundedApplyTest`, all of whose cases failed before, and `BudgetIndependenceTest`.

@@ -12,12 +12,12 @@ Each addition appends a row, and `AppendedIds` kept all indexes of an ID in one 
 
 ## Fix
 
-A new index takes over the slot of the previous one, unless a fork was taken between the two. A table that grows is private, and keeps only the last index of each ID.
+From the 16th slot of its probe on, a new index takes over the slot of the previous one, unless a fork was taken between the two. A table that grows is private, and needs no older index.
 A chain from the newest index to the older ones would also serve forks, but needs memory for each repeated ID.
 
 ## Cost
 
-An insertion compares the ID of a slot whose fingerprint matches. An ID still gets one more slot for each retained version between its additions, until the table grows or the range renumbers.
+Testing every slot of a probe made a new hashed user about a fifth slower, so short probes test none. An ID still gets one more slot for each retained version between its additions, until the table grows or the range renumbers.
 
 ## Test
 

@@ -25,4 +25,4 @@ Far above the budget, each write with an increment of an evicted tag reads that 
 
 ## Tests
 
-`BoundedApplyTest`, all of whose cases failed before, and `MemoryPressureTest`.
+`BoundedApplyTest`, all of whose cases failed before, and `BudgetIndependenceTest`.

@@ -9,6 +9,7 @@ import io.orthant.bitmap.storage.RangeVersion;
 import io.orthant.bitmap.storage.Selector;
 import io.orthant.bitmap.storage.TagKey;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.ObjIntConsumer;
 import org.jspecify.annotations.Nullable;
@@ -65,6 +66,7 @@ public final class Plan implements Selector {
     }
 
     /** Returns about the CPU time of a count on {@code version} without shared work, from a sample of its tags. It loads no cold tag. */
+    @Override
     public long estimateCostNanos(RangeVersion version) {
         return new CostEstimator(version).estimateTerm(root);
     }
@@ -75,9 +77,9 @@ public final class Plan implements Selector {
     }
 
     @Override
-    public void selectRows(RangeVersion version, ObjIntConsumer<long[]> consumer) {
-        new SlicedEvaluation<>(workspace -> startPass(workspace, version, IdInterval.ALL, consumer), () -> true)
-                .finish();
+    public BooleanSupplier startSelection(RangeVersion version, ObjIntConsumer<long[]> consumer) {
+        return new SlicedEvaluation<>(workspace -> startPass(workspace, version, IdInterval.ALL, consumer), () -> true)
+                ::runSlice;
     }
 
     @Override

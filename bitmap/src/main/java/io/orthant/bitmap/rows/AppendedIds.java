@@ -11,10 +11,13 @@ import java.util.concurrent.atomic.AtomicInteger;
  * IDs in arrival order, with a hash table of their indexes. Forks share both: each ignores the indexes beyond its own count,
  * and the first to append continues in place. So a reader that holds a version never causes a copy.
  *
- * <p>An ID that is appended again takes over the slot of its previous index, unless a fork may need that. So its probe stays short.
+ * <p>An ID that is appended again and again takes over the slot of its previous index, unless a fork may need that. So its probe stays short.
  */
 final class AppendedIds {
     private static final int MIN_SLOT_COUNT = 64;
+
+    /** Most insertions end within this many slots, and compare no ID. */
+    private static final int MAX_UNCHECKED_PROBE_COUNT = 16;
 
     final IdColumn column;
 
@@ -120,7 +123,8 @@ final class AppendedIds {
         for (int index = isFull ? 0 : fromIndex; index < getCount(); index++) {
             long hash = hashId(column.getId(index));
             long slot = hash;
-            while (Memory.getInt(locateSlot(slot)) != 0 && !isSuperseded(readIndex(slot, hash), index)) {
+            while (Memory.getInt(locateSlot(slot)) != 0
+                    && (slot - hash < MAX_UNCHECKED_PROBE_COUNT || !isSuperseded(readIndex(slot, hash), index))) {
                 slot++;
             }
             Native.putInt(locateSlot(slot), toFingerprint(hash) | (index + 1));
@@ -137,7 +141,8 @@ final class AppendedIds {
     /** Returns the index in a slot if this fork has it and its ID may have {@code hash}, and otherwise -1. */
     private int readIndex(long slot, long hash) {
         int index = (Memory.getInt(locateSlot(slot)) ^ toFingerprint(hash)) - 1;
-        return index >= 0 && index < getCount() ? index : -1;
+        // Another fingerprint gives a random sign, which a branch of its own would mispredict.
+        return Integer.compareUnsigned(index, getCount()) < 0 ? index : -1;
     }
 
     /** Returns the bits of a slot that no index needs. */

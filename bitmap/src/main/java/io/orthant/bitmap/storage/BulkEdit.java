@@ -30,6 +30,14 @@ sealed interface BulkEdit {
         }
     }
 
+    /** Like {@link Create}, for rows that may not be computed yet. */
+    record Select(DeferredSelection selection) implements BulkEdit {
+        @Override
+        public long getByteCount() {
+            return selection.getMaxByteCount();
+        }
+    }
+
     /** The tag has taken over the content and the earlier edits of the tag {@code savedKey}. */
     record Rename(TagKey savedKey) implements BulkEdit {
         @Override

@@ -37,6 +37,16 @@ final class ColdTag {
         savedKey = TagKey.of(content.names, tagId);
     }
 
+    /** Returns the selection from which a tag has its first members, if it is cold and no checkpoint has saved those. */
+    static @Nullable DeferredSelection findSelection(RangeContent content, int tagId) {
+        long handle = content.directory.getHandle(tagId);
+        return Blocks.isCold(handle)
+                        && content.coldLog.readChain(handle).bulkEditsByIndex().get(0)
+                                instanceof BulkEdit.Select(DeferredSelection selection)
+                ? selection
+                : null;
+    }
+
     /** Returns the members, including hidden ones. */
     RowSet readRows() {
         if (chain.bulkEditsByIndex().isEmpty()) {
@@ -102,6 +112,10 @@ final class ColdTag {
                 case BulkEdit.Remove(IdSet rows) -> removedRows = IdSets.unite(removedRows, rows);
                 case BulkEdit.Create(IdSet rows) -> {
                     addRows(rows);
+                    savedKey = null;
+                }
+                case BulkEdit.Select(DeferredSelection selection) -> {
+                    addRows(selection.computeRows());
                     savedKey = null;
                 }
                 case BulkEdit.Rename(TagKey key) -> savedKey = key;

@@ -153,6 +153,14 @@ final class PageWriter {
         finishReplacement();
     }
 
+    /** The tag is cold, so it takes edits before its members are known. */
+    void replaceTag(int replacedId, DeferredSelection selection) {
+        openTag(replacedId);
+        setBlock(content.coldLog.appendBulkEdit(Blocks.COLD, new BulkEdit.Select(selection)));
+        Slots.setColdValues(slot, false);
+        finishReplacement();
+    }
+
     /** Replaces a tag with the members and values of another one, and shares their block. */
     void copyTag(int sourceId, int targetId) {
         long handle = directory.getHandle(sourceId);

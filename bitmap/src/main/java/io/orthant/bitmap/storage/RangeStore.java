@@ -11,6 +11,7 @@ import io.orthant.bitmap.rows.RowDictionary;
 import io.orthant.bitmap.rows.RowSet;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -21,6 +22,9 @@ import org.jspecify.annotations.Nullable;
  */
 public final class RangeStore implements AutoCloseable {
     private static final long MOVED_BYTES_PER_STEP = 2 << 20;
+
+    /** A staged tag whose evaluation is estimated to take longer is deferred. */
+    private static final long MAX_STAGING_NANOS = 50_000_000;
 
     private final EvictionClock evictionClock = new EvictionClock();
 
@@ -162,9 +166,32 @@ public final class RangeStore implements AutoCloseable {
         applyChange(batch.getBytes().length, target -> new StagedInput(target, sets).stageInput(batch));
     }
 
-    /** Makes the selected users the staged copy of {@code tag}. */
+    /**
+     * Makes the selected users the staged copy of {@code tag}. A long evaluation runs outside this call, so the caller must then
+     * run the result of {@link #findDeferredCount}. Later changes need not wait for that.
+     */
     public void stageTag(String tag, Selector selector) {
-        replaceTag(TagKey.of(tag).toStagedKey(), selector);
+        TagKey key = TagKey.of(tag).toStagedKey();
+        Consumer<RangeContent> edit = target -> replaceTag(target, key, selector);
+        if (selector.estimateCostNanos(getVersion()) <= MAX_STAGING_NANOS) {
+            applyChange(0, edit);
+            return;
+        }
+        recordChange(0, edit);
+        DeferredSelection selection =
+                new DeferredSelection(selector, getVersion().retain());
+        editContent(target -> {
+            try (TagDictionary.Pin pin = target.names.pinIds()) {
+                target.getWriter().replaceTag(pin.provideId(key.getName()), selection);
+            }
+        });
+    }
+
+    /** Returns the work that replaces {@link #countStagedMembers} if {@link #stageTag} has deferred the copy of {@code tag}. */
+    public @Nullable DeferredCount findDeferredCount(String tag) {
+        int copyId = getVersion().findId(TagKey.of(tag).toStagedKey());
+        DeferredSelection selection = ColdTag.findSelection(content, copyId);
+        return selection == null ? null : new DeferredCount(selection, content.forkTags(new int[] {copyId}), copyId);
     }
 
     /** Returns the sum of the sizes of {@code tags}. */
@@ -196,7 +223,7 @@ public final class RangeStore implements AutoCloseable {
 
     /** Replaces the members of {@code tag} with the selected users, and returns their count. */
     public long saveTag(String tag, Selector selector) {
-        replaceTag(TagKey.of(tag), selector);
+        applyChange(0, target -> replaceTag(target, TagKey.of(tag), selector));
         return countPairs(TagSet.ofName(tag));
     }
 
@@ -366,18 +393,19 @@ public final class RangeStore implements AutoCloseable {
         checkpoint.getVersion().release();
     }
 
-    private void replaceTag(TagKey key, Selector selector) {
-        applyChange(0, target -> {
-            long selected = BlockCodec.allocateBitset(target.heap, target.dictionary.getRowCount() / Blocks.TILE_ROWS);
-            try (TagDictionary.Pin pin = target.names.pinIds()) {
-                selector.selectRows(
-                        new RangeVersion(target),
-                        (words, tile) -> Memory.write(Blocks.getElementAddress(selected, tile), words));
-                target.getWriter().replaceTag(pin.provideId(key.getName()), BlockCodec.decode(selected));
-            } finally {
-                Blocks.release(target.heap, selected);
+    private static void replaceTag(RangeContent target, TagKey key, Selector selector) {
+        long selected = BlockCodec.allocateBitset(target.heap, target.dictionary.getRowCount() / Blocks.TILE_ROWS);
+        try (TagDictionary.Pin pin = target.names.pinIds()) {
+            BooleanSupplier evaluation = selector.startSelection(
+                    new RangeVersion(target),
+                    (words, tile) -> Memory.write(Blocks.getElementAddress(selected, tile), words));
+            while (!evaluation.getAsBoolean()) {
+                // The slices write to the bitset.
             }
-        });
+            target.getWriter().replaceTag(pin.provideId(key.getName()), BlockCodec.decode(selected));
+        } finally {
+            Blocks.release(target.heap, selected);
+        }
     }
 
     private void restrictInterval(IdInterval interval) {

@@ -2,6 +2,7 @@ package io.orthant.bitmap.storage;
 
 import io.orthant.bitmap.ids.IdSet;
 import io.orthant.bitmap.rows.RowSet;
+import org.jspecify.annotations.Nullable;
 
 /** Finds a fixed set of rows in any number of tags, each at the cost of the smaller of the two. A cold tag stays cold. */
 final class RowSearch {
@@ -10,8 +11,12 @@ final class RowSearch {
     private static final int TAG_COST = 64;
     private static final int FILE_READ_COST = 32_768;
 
+    /** Bounds the array of the probed rows. */
+    private static final int MAX_PROBED_ROW_COUNT = 1 << 16;
+
     private final IdSet rows;
     private final RowSet parts;
+    private long @Nullable [] probedRows;
     private long cost;
 
     RowSearch(IdSet rows) {
@@ -33,13 +38,28 @@ final class RowSearch {
         }
         long probeCost = rows.getCardinality() * PROBE_COST;
         long decodingCost = estimateDecodingCost(content, handle);
-        if (!Blocks.isCold(handle) && probeCost <= decodingCost) {
+        if (!Blocks.isCold(handle) && probeCost <= decodingCost && rows.getCardinality() <= MAX_PROBED_ROW_COUNT) {
             cost += probeCost;
-            return content.selectMembers(tagId, rows.openCursor());
+            return hasAnyRow(content.directory.findSlot(tagId))
+                    ? content.selectMembers(tagId, rows.openCursor())
+                    : IdSet.EMPTY;
         }
         cost += decodingCost;
         RowSet members = content.readRows(tagId);
         return (Blocks.isCold(handle) ? parts.intersect(members) : members.intersect(parts)).collectRows();
+    }
+
+    /** Most tags of a prefix have none of a few rows, and then need no allocation. */
+    private boolean hasAnyRow(long slot) {
+        if (probedRows == null) {
+            probedRows = rows.toArray();
+        }
+        for (long row : probedRows) {
+            if (Slots.containsRow(slot, (int) row)) {
+                return true;
+            }
+        }
+        return false;
     }
 
     private static long estimateDecodingCost(RangeContent content, long handle) {

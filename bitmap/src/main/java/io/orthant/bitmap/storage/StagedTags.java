@@ -114,6 +114,10 @@ final class StagedTags {
     }
 
     private boolean hasUnknownUsers(int copyId) {
+        // A save selects known users, and its evaluation may still run.
+        if (ColdTag.findSelection(content, copyId) != null) {
+            return false;
+        }
         for (IdSet rows : content.readRows(copyId)) {
             if (new RowSearch(rows).selectMembers(content, KNOWN_USERS).getCardinality() < rows.getCardinality()) {
                 return true;

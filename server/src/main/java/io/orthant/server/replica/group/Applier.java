@@ -406,6 +406,9 @@ public final class Applier {
         for (int offset = 0; offset < commands.size(); offset++) {
             announceTagSwitch(commands.get(offset));
             results.add(state.apply(entries.get(offset), commands.get(offset)));
+            if (results.getLast() instanceof RangeState.Result.Deferred deferred) {
+                startDeferredCount(deferred);
+            }
             if (state.getStore().getUnsavedBytes() >= maxDeltaBytes
                     || (offset + 1 < commands.size() && mustWaitForRenumbering(commands.get(offset + 1)))
                     || results.getLast() instanceof RangeState.Result.SplitOff) {
@@ -413,6 +416,20 @@ public final class Applier {
             }
         }
         return results;
+    }
+
+    /** Every replica evaluates the save at once, so that its switch need not. */
+    private void startDeferredCount(RangeState.Result.Deferred deferred) {
+        environment.workers().getScheduler().getSharedAccount(Priority.BULK, 0).submitTask(() -> {
+            boolean hasEnded = deferred.count().runSlice();
+            if (hasEnded) {
+                environment
+                        .loop()
+                        .execute(() ->
+                                deferred.completion().complete(deferred.count().getCount()));
+            }
+            return hasEnded;
+        });
     }
 
     private void announceTagSwitch(@Nullable Command command) {

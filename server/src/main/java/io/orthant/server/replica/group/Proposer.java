@@ -22,7 +22,9 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -66,6 +68,10 @@ final class Proposer implements WriteAdmission.Proposals {
         Reservation reservation = Reservation.NONE;
         Outcome outcome = Outcome.DONE;
         long count;
+
+        /** Replaces {@link #count} for a long save, which later proposals pass. */
+        @Nullable
+        CompletableFuture<OptionalLong> deferredCount;
 
         Proposal(Command command, WriteCallback callback) {
             Write write = command instanceof Command.ApplyWrite applyWrite ? applyWrite.write() : null;
@@ -260,6 +266,8 @@ final class Proposer implements WriteAdmission.Proposals {
                 if (completed.payload() != null) {
                     proposal.callback.onPayload(completed.payload());
                 }
+            } else if (part instanceof RangeState.Result.Deferred deferred) {
+                proposal.deferredCount = deferred.completion();
             }
         }
     }
@@ -268,7 +276,12 @@ final class Proposer implements WriteAdmission.Proposals {
     void acknowledgeProposals() {
         while (!unacknowledged.isEmpty() && unacknowledged.element().index <= leader.getAcknowledgedIndex()) {
             Proposal proposal = unacknowledged.remove();
-            proposal.callback.onOutcome(proposal.outcome, proposal.count);
+            if (proposal.deferredCount == null) {
+                proposal.callback.onOutcome(proposal.outcome, proposal.count);
+            } else {
+                var _ = proposal.deferredCount.thenAccept(count -> proposal.callback.onOutcome(
+                        count.isPresent() ? Outcome.DONE : Outcome.UNKNOWN, count.orElse(0)));
+            }
         }
     }
 

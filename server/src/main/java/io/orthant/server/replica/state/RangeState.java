@@ -8,6 +8,7 @@ import io.orthant.bitmap.expression.ExpressionParser;
 import io.orthant.bitmap.ids.IdSets;
 import io.orthant.bitmap.ids.UpdateBatch;
 import io.orthant.bitmap.ids.ValueUpdates;
+import io.orthant.bitmap.storage.DeferredCount;
 import io.orthant.bitmap.storage.KnownUsers;
 import io.orthant.bitmap.storage.RangeStore;
 import io.orthant.bitmap.storage.RangeVersion;
@@ -49,8 +50,10 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** The state machine of a range. One thread at a time uses it; its result depends only on the entries. */
@@ -63,6 +66,9 @@ public final class RangeState {
                 this(outcome, count, null);
             }
         }
+
+        /** A staged save whose evaluation has not ended. Its receiver must run {@code count}, and pass the result to {@code completion}. */
+        record Deferred(DeferredCount count, CompletableFuture<OptionalLong> completion) implements Result {}
 
         /** The result of each write of a shared entry. */
         record Shared(List<Result> results) implements Result {}
@@ -451,7 +457,7 @@ public final class RangeState {
         Result result = switch (step) {
             case TagStep.RegistryStep registryStep ->
                 new Result.Completed(Outcome.DONE, registrar.applyStep(registryStep));
-            case TagStep.Stage stage -> new Result.Completed(Outcome.DONE, stager.stageOperation(stage));
+            case TagStep.Stage stage -> stager.applyStage(stage);
             case TagStep.Resolve resolve -> new Result.Completed(Outcome.DONE, stager.resolveOperation(resolve));
             case TagStep.MeasureTargets measure -> stager.measureTargets(measure);
             case TagStep.StageMembers _ -> throw new IllegalArgumentException(step + " needs deduplication");

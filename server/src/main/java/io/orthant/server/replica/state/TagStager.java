@@ -7,6 +7,7 @@ import io.orthant.bitmap.ids.IdSet;
 import io.orthant.bitmap.ids.IdSets;
 import io.orthant.bitmap.ids.IdValues;
 import io.orthant.bitmap.ids.UpdateBatch;
+import io.orthant.bitmap.storage.DeferredCount;
 import io.orthant.bitmap.storage.KnownUsers;
 import io.orthant.bitmap.storage.RangeStore;
 import io.orthant.bitmap.storage.SuppressionList;
@@ -19,12 +20,15 @@ import io.orthant.server.replica.tags.TagVersions;
 import io.orthant.server.replica.tags.TargetSizes;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** The part of every range's state machine that stages operations on whole tags, and switches to their results. */
 public final class TagStager {
     private final RangeStore store;
     private TagVersions versions;
+    private @Nullable DeferredCount deferredCount;
 
     TagStager(TagVersions versions, RangeStore store) {
         this.versions = versions;
@@ -62,7 +66,17 @@ public final class TagStager {
         return batch.skipsUnknownUsers() ? KnownUsers.omitUnknownUsers(store.getVersion(), batch) : batch;
     }
 
-    /** Returns the reply that {@link TagStep.Stage} describes. */
+    /** Like {@link #stageOperation}, and passes on the count of a long save. */
+    RangeState.Result applyStage(TagStep.Stage step) {
+        long count = stageOperation(step);
+        DeferredCount deferred = deferredCount;
+        deferredCount = null;
+        return deferred == null
+                ? new RangeState.Result.Completed(Outcome.DONE, count)
+                : new RangeState.Result.Deferred(deferred, new CompletableFuture<>());
+    }
+
+    /** Returns the reply that {@link TagStep.Stage} describes, unless it sets {@link #deferredCount}. */
     long stageOperation(TagStep.Stage step) {
         if (versions.isResolved(step.operationId())) {
             return TagStep.NOT_APPLIED;
@@ -85,7 +99,10 @@ public final class TagStager {
         }
         // Counted anew for a duplicate too: a remembered count would be wrong after a split.
         return switch (operation) {
-            case TagOperation.Save save -> store.countStagedMembers(save.tag());
+            case TagOperation.Save save -> {
+                deferredCount = store.findDeferredCount(save.tag());
+                yield deferredCount == null ? store.countStagedMembers(save.tag()) : 0;
+            }
             case TagOperation.DropIdle drop -> store.countActiveTags(drop.targets(), drop.maxIdleSeconds());
             case TagOperation.Replace _, TagOperation.Drop _, TagOperation.Define _ -> 0;
         };

@@ -15,7 +15,7 @@ import java.util.function.LongConsumer;
  * costs, so a trial evaluation has to pass them first (journal/memory-budget.md).
  */
 public final class SaveCost {
-    /** A range applies no other write while it evaluates a save, and clients retry a write for 30 s. */
+    /** Every replica evaluates a save, its checkpoints wait for that, and clients retry a write for 30 s. */
     public static final int MAX_TRIAL_MILLIS = 10_000;
 
     /** The audience's rows exist twice while their set is built. */

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.orthant.bitmap.Decimals;
 import io.orthant.bitmap.IdInterval;
+import io.orthant.bitmap.evaluation.Plan;
+import io.orthant.bitmap.expression.ExpressionParser;
 import io.orthant.bitmap.expression.TagSet;
 import io.orthant.bitmap.ids.IdSet;
 import io.orthant.bitmap.ids.IdValues;
@@ -17,12 +19,14 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.function.BooleanSupplier;
+import java.util.function.ObjIntConsumer;
 import java.util.stream.LongStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** Replicas with and without memory choose other ways to apply the same history, and must reach the same states. */
-class MemoryPressureTest {
+class BudgetIndependenceTest {
     private static final long EXHAUSTED_BUDGET = -(1L << 40);
     private static final List<String> PREFIXES = List.of("a", "a:", "a:1", "b:");
     private static final TagSet TARGETS = TagSet.ofPrefix("a:");
@@ -37,7 +41,7 @@ class MemoryPressureTest {
         assertThat(runHistory(seed, true)).isEqualTo(runHistory(seed, false));
     }
 
-    /** Returns the digest and the overflows after each step. */
+    /** Returns the overflows after each step, and the digest after every third. */
     static List<String> runHistory(long seed, boolean lacksMemory) throws IOException {
         SplittableRandom random = new SplittableRandom(seed);
         SplittableRandom maintenance = new SplittableRandom(~seed);
@@ -46,20 +50,23 @@ class MemoryPressureTest {
         try (NativeHeap heap = new NativeHeap(Long.MAX_VALUE)) {
             RangeStore store = RangeStore.create(heap, IdInterval.ALL);
             Checkpoint checkpoint = null;
+            List<Runnable> pendingChecks = new ArrayList<>();
             for (int step = 0; step < 50; step++) {
                 store.setClockMillis(1000L * step);
-                switch (random.nextInt(12)) {
+                switch (random.nextInt(14)) {
                     case 0 -> store.switchToStaged(new TagSwitch(TARGETS, SETS.getNewUsersTag()));
                     case 1, 2 ->
                         stageKnownUsers(store, generateBatch(random, idStride, List.of(Kind.ADD, Kind.INCREMENT)));
                     case 3 -> store.stageInput(generateBatch(random, idStride, List.of(Kind.ADD, Kind.PUT)), SETS);
+                    case 5 -> pendingChecks.add(stageSave(store, "a:" + random.nextInt(3), lacksMemory));
                     case 4 -> store.stageUpdates(generateSets(random, idStride));
                     default ->
                         store.apply(
                                 generateBatch(random, idStride, List.of(Kind.values())),
                                 random.nextBoolean() ? List.of(TARGETS) : List.of());
                 }
-                states.add(store.getVersion().computeDigest() + " "
+                // A digest ends a deferred save, which is to meet later changes too.
+                states.add((step % 3 == 0 ? store.getVersion().computeDigest() : 0) + " "
                         + Arrays.hashCode(UserValues.takeOverflows(store).getBytes()));
                 if (lacksMemory) {
                     checkpoint = advanceCheckpoint(store, checkpoint, maintenance);
@@ -72,9 +79,37 @@ class MemoryPressureTest {
                 store.abortCheckpoint(checkpoint);
             }
             store.close();
+            pendingChecks.forEach(Runnable::run);
             assertThat(heap.getUsedBytes()).isZero();
         }
         return states;
+    }
+
+    /** Returns the check of the staged count. */
+    private static Runnable stageSave(RangeStore store, String tag, boolean isDeferred) {
+        String expression = "ANY(b:*) OR (a:1 AND NOT a:2)";
+        Plan plan = Plan.compile(ExpressionParser.parse(expression));
+        long expectedCount = Stores.count(store.getVersion(), expression);
+        store.stageTag(tag, new Selector() {
+            @Override
+            public long estimateCostNanos(RangeVersion version) {
+                return isDeferred ? Long.MAX_VALUE : 0;
+            }
+
+            @Override
+            public BooleanSupplier startSelection(RangeVersion version, ObjIntConsumer<long[]> consumer) {
+                return plan.startSelection(version, consumer);
+            }
+        });
+        DeferredCount count = store.findDeferredCount(tag);
+        assertThat(count != null).isEqualTo(isDeferred);
+        return () -> {
+            while (count != null && !count.runSlice()) {
+                // The store has changed and is closed.
+            }
+            assertThat(count == null || count.getCount().orElseThrow() == expectedCount)
+                    .isTrue();
+        };
     }
 
     private static void stageKnownUsers(RangeStore store, UpdateBatch batch) {

@@ -1,0 +1,72 @@
+package io.orthant.server.replica;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.orthant.bitmap.expression.TagSet;
+import io.orthant.bitmap.ids.IdSet;
+import io.orthant.bitmap.ids.UpdateBatch;
+import io.orthant.bitmap.ids.UpdateBatch.Kind;
+import io.orthant.server.replica.group.Replica;
+import io.orthant.server.replica.range.Operation;
+import io.orthant.server.replica.range.Outcome;
+import io.orthant.server.replica.range.Write;
+import io.orthant.server.replica.tags.TagOperation;
+import io.orthant.server.replica.tags.TagStep;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+class DeferredSaveTest extends AdmissionFixture {
+    private static final int CHUNK_COUNT = 64;
+
+    @Override
+    long getHeapBytes(String nodeId) {
+        return 1 << 30;
+    }
+
+    @Test
+    void updatesPassALongSaveAndDoNotChangeItsSources() {
+        IdSet.Builder ids = new IdSet.Builder();
+        LongStream.range(0, CHUNK_COUNT).forEach(ids::addFullChunk);
+        assertThat(proposeOnce(createUpdate(Kind.ADD, "source", ids.build()))).isEqualTo(Outcome.DONE);
+        // A user misses all samples with a probability of 2^-100.
+        String samples = IntStream.range(0, 100)
+                .mapToObj(index -> "SAMPLE(0, 50, 's" + index + "')")
+                .collect(Collectors.joining(", "));
+        TagOperation save = TagOperation.Save.parse("saved", "source AND AT_LEAST(2, " + samples + ")");
+        Replica leader = hosts.get("n1").findReplica(0);
+        CompletableFuture<Long> stagedCount = new CompletableFuture<>();
+
+        leader.proposeWrite(
+                new Write(
+                        leader.getDescriptor().interval(),
+                        "saver",
+                        1,
+                        new Operation.ChangeTags(new TagStep.Stage(1, save))),
+                (_, count) -> stagedCount.complete(count));
+        CompletableFuture<Boolean> passesSave = startOperation(
+                        "n1", 0, createUpdate(Kind.REMOVE, "source", IdSet.of(1, 2)))
+                .thenApply(outcome -> outcome == Outcome.DONE && !stagedCount.isDone());
+        assertThat(proposeOnce(createUpdate(Kind.REMOVE, "saved", IdSet.of(3)))).isEqualTo(Outcome.DONE);
+
+        assertThat(passesSave).isCompletedWithValue(true);
+        simulation.waitUntil(stagedCount::isDone, Duration.ofSeconds(60));
+        assertThat(stagedCount).isCompletedWithValue((long) CHUNK_COUNT * IdSet.CHUNK_SIZE);
+        assertThat(proposeOnce(new Operation.ChangeTags(new TagStep.Resolve(1, true, 0))))
+                .isEqualTo(Outcome.DONE);
+        simulation.runFor(Duration.ofSeconds(1));
+        assertThat(List.of("n1", "n2", "n3"))
+                .map(nodeId -> hosts.get(nodeId).findReplica(0).getApplier().findIdleStore())
+                .map(store -> store.countPairs(TagSet.ofName("saved")))
+                .containsOnly((long) CHUNK_COUNT * IdSet.CHUNK_SIZE - 1);
+    }
+
+    private static Operation createUpdate(Kind kind, String tag, IdSet ids) {
+        return new Operation.Update(
+                new UpdateBatch.Builder().append(kind, tag, ids).build().getBytes());
+    }
+}
