@@ -38,7 +38,10 @@ class OrthantError(Exception):
 
 @dataclass(frozen=True)
 class Overflow:
-    """An increment that was not applied, since the sum would be out of range. ``user_id`` is always text."""
+    """An increment that was not applied, since the sum would be out of range. ``user_id`` is always text.
+
+    Without the role ``export``, one element with an empty ``user_id`` stands for all overflows of its tag.
+    """
 
     tag: str
     user_id: str
@@ -64,6 +67,11 @@ class IncrementOverflowError(OverflowError):
         self.overflows = list(overflows)
 
     def __str__(self) -> str:
+        if not self.overflows[0].user_id:
+            return (
+                f"increments of the tags {[overflow.tag for overflow in self.overflows]} were not applied, since a"
+                " value must stay below 10^12; all other updates are applied"
+            )
         return (
             f"{len(self.overflows)} increments were not applied, since a value must stay below 10^12;"
             f" all other updates are applied. The first is {self.overflows[0]}"
