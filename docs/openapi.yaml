@@ -559,10 +559,14 @@ paths:
           in: query
           description: Limits `prefix` to the tags before this name.
           schema: { type: string }
+        - name: replace_id
+          in: query
+          description: With `prefix`, the `replace_id` of the response for its first part. The request gets 409 if another replace of the prefix has begun since.
+          schema: { type: integer, format: int64, minimum: 0 }
         - name: id_column
           in: query
-          description: The column of a table that holds the user IDs.
-          schema: { type: string, default: user_id }
+          description: The column of a table that holds the user IDs. Without it, that is `user_id`, and a list for one `tag` needs no header.
+          schema: { type: string }
         - name: tag_columns
           in: query
           description: Comma-separated columns of a table. Each of their values becomes the tag `column:value`.
@@ -597,7 +601,7 @@ paths:
           schema: { type: string }
         - name: increment_id
           in: query
-          description: Adds the sums to the existing values. For a day, imports of one input with the same ID apply once together.
+          description: Adds the sums to the existing values. For a day, imports of one input with the same ID apply once together, and other sums with it get 409.
           schema: { type: string }
         - name: allow_shrink
           in: query
@@ -1909,6 +1913,8 @@ components:
           description: The columns of a table that had no effect. Absent if there are none.
           type: array
           items: { type: string }
+        skipped_row_count: { $ref: "#/components/schemas/Size", description: The events that lack a value in a column of the template or the sum. Absent if there are none. }
+        replace_id: { $ref: "#/components/schemas/Size", description: Identifies a replace of a prefix for its further parts. }
     Count:
       type: object
       required: [count]

@@ -137,6 +137,8 @@ final class ImportSender {
                 replaced == null ? null : replaced.fromTag(),
                 "to_tag",
                 replaced == null ? null : replaced.toTag(),
+                "replace_id",
+                replaced == null ? null : replaced.replaceId(),
                 "allow_empty",
                 parameters.allowEmpty() ? "true" : null,
                 "allow_shrink",

@@ -68,7 +68,8 @@ final class RowRecords {
             } else if (token.isScalarValue()
                     && token != JsonToken.VALUE_NULL
                     && !ignoredFields.contains(name)
-                    && field.kind().indicatesRemoval(json.getText())) {
+                    && field.kind().indicatesRemoval(json.getText())
+                    && !(mapping.hasEvents() && field.kind().namesEvent(json.getText()))) {
                 throw UpdateRecords.createFieldError("the row would add, but a removal is marked by", name);
             }
             json.skipChildren();
@@ -87,12 +88,18 @@ final class RowRecords {
         if (fieldsByName.size() > UpdateRecords.MAX_CACHED_FIELD_COUNT) {
             fieldsByName.clear();
         }
-        return fieldsByName.computeIfAbsent(
-                name,
-                _ -> new Field(
-                        ColumnSelection.isIdColumn(columns, name),
-                        mapping.findInput(name),
-                        IgnoredColumn.classifyName(name, true)));
+        return fieldsByName.computeIfAbsent(name, this::createField);
+    }
+
+    /** Names match whatever their case and punctuation, so an ignored field is read only if an option has exactly its name. */
+    private Field createField(String name) {
+        boolean isRead = !ignoredFields.contains(name)
+                || name.equals(columns.getIdColumnName())
+                || mapping.listInputColumns().contains(name);
+        return new Field(
+                isRead && ColumnSelection.isIdColumn(columns, name),
+                isRead ? mapping.findInput(name) : -1,
+                IgnoredColumn.classifyName(name, true));
     }
 
     private static String readList(JsonParser json, String name) throws IOException {

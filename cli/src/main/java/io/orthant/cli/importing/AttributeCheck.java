@@ -8,6 +8,8 @@ import io.orthant.client.api.QueryOptions;
 import io.orthant.client.api.TableColumns;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Refuses to add to a tag column in which no user has two tags yet. A row for such a user may be a change or a further value, and the
@@ -22,18 +24,26 @@ public final class AttributeCheck {
     public static void checkPlainAdd(OrthantClient client, TableColumns columns) {
         for (String prefix : columns.listTagPrefixes()) {
             String pattern = TagNames.quote(TagNames.normalizePrefix(prefix)) + "*";
-            long[] counts;
+            List<@Nullable Long> counts;
             try {
                 counts = client.countAll(List.of("ANY(" + pattern + ")", "AT_LEAST(2, " + pattern + ")"), QUERY)
-                        .counts();
+                        .disclosedCounts();
             } catch (OrthantException e) {
                 if (e.getCode() == ErrorCode.FORBIDDEN) {
                     return;
                 }
                 throw e;
             }
-            if (counts[0] > 0 && counts[1] == 0) {
-                throw new IllegalArgumentException(counts[0] + " users have one tag of " + TagNames.describe(prefix)
+            // A minimum audience size withholds small counts, also 0.
+            Long userCount = counts.getFirst();
+            boolean hasUsers = userCount == null
+                    ? !client.listTags(TagNames.normalizePrefix(prefix), null, 1)
+                            .tags()
+                            .isEmpty()
+                    : userCount > 0;
+            if (hasUsers && Objects.requireNonNullElse(counts.getLast(), 0L) == 0) {
+                throw new IllegalArgumentException((userCount == null ? "some" : userCount.toString())
+                        + " users have one tag of " + TagNames.describe(prefix)
                         + ", and a changed row would give its user a second. Pass --upsert for new and changed rows, --replace"
                         + " for the whole table, or --append to keep the earlier tags too; nothing was imported");
             }

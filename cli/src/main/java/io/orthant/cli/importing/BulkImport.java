@@ -44,6 +44,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -79,6 +80,7 @@ public final class BulkImport {
     private final AtomicInteger finishedSourceCount = new AtomicInteger();
     private final AtomicLong readBytes = new AtomicLong();
     private final AtomicLong pairCount = new AtomicLong();
+    private final AtomicLong skippedRowCount = new AtomicLong();
     private final AtomicBoolean hasFailed = new AtomicBoolean();
     private final Set<String> ignoredColumns = new CopyOnWriteArraySet<>();
 
@@ -233,11 +235,17 @@ public final class BulkImport {
             new InputCheck(settings, client.getIdType(), 0, observer).checkSets(List.of(splitSources(sources)));
         }
         sendsParts = true;
-        replace.replaceParts((description, parameters, opener) -> sendWithRetries(description, true, () -> {
-            try (InputStream body = opener.openBody()) {
-                return uploadBody(parameters, body);
-            }
-        }));
+        replace.replaceParts((description, parameters, opener) -> {
+            AtomicReference<ImportResponse> response = new AtomicReference<>();
+            sendWithRetries(description, true, () -> {
+                try (InputStream body = opener.openBody()) {
+                    ImportResponse uploaded = uploadBody(parameters, body);
+                    response.set(uploaded);
+                    return uploaded.updateCount();
+                }
+            });
+            return Objects.requireNonNull(response.get());
+        });
     }
 
     private void findSources(SourceList list, List<Path> paths) throws IOException {
@@ -285,6 +293,11 @@ public final class BulkImport {
         return new Progress(finishedSourceCount.get(), sources.size(), readBytes.get(), totalBytes, pairCount.get());
     }
 
+    /** Returns the number of events that lacked a value. */
+    public long getSkippedRowCount() {
+        return skippedRowCount.get();
+    }
+
     /** Returns the columns that were ignored in any finished source. */
     public List<String> listIgnoredColumns() {
         return List.copyOf(ignoredColumns);
@@ -303,6 +316,7 @@ public final class BulkImport {
     /** Returns the pairs of the request. */
     private long recordResponse(ImportResponse response) {
         ignoredColumns.addAll(response.ignoredColumns());
+        skippedRowCount.addAndGet(response.skippedRowCount());
         unknownTags.addAll(response.unknownTags());
         if (response.matches() != null) {
             matches.add(response.matches());
@@ -359,27 +373,29 @@ public final class BulkImport {
         readBytes.set(0);
         try (InputStream body = new PartsInputStream(sources, settings, readBytes::addAndGet)) {
             long uploadedPairCount = uploadBody(
-                    new ImportParameters(
-                            ImportFormat.PARTS,
-                            settings.tag(),
-                            settings.replaces(),
-                            settings.allowsEmpty(),
-                            settings.columns(),
-                            settings.allowsShrink()),
-                    body);
+                            new ImportParameters(
+                                    ImportFormat.PARTS,
+                                    settings.tag(),
+                                    settings.replaces(),
+                                    settings.allowsEmpty(),
+                                    settings.columns(),
+                                    settings.allowsShrink()),
+                            body)
+                    .updateCount();
             finishedSourceCount.set(sources.size());
             return uploadedPairCount;
         }
     }
 
-    /** Returns the pairs that became durable. Errors name the command's options instead of the request's parameters. */
-    private long uploadBody(ImportParameters parameters, InputStream body) throws IOException {
+    /** Errors name the command's options instead of the request's parameters. */
+    private ImportResponse uploadBody(ImportParameters parameters, InputStream body) throws IOException {
         AtomicLong sentBytes = new AtomicLong();
         try {
             ImportResponse response = client.importData(
                     wholePrefix == null ? parameters : parameters.withReplacedPrefix(wholePrefix),
                     Source.countBytes(body, sentBytes::addAndGet));
-            return recordResponse(response);
+            recordResponse(response);
+            return response;
         } catch (IOException e) {
             boolean mayBeImported = !parameters.replace() && sentBytes.get() > Importer.VALIDATED_BODY_BYTES;
             throw new IOException(Source.describeReadError(e) + "; " + (mayBeImported ? PARTIAL_EFFECT : NO_EFFECT), e);
@@ -437,7 +453,8 @@ public final class BulkImport {
                 }
                 content.reset();
             }
-            long uploadedPairCount = uploadBody(isChecked ? allowMixedIds(parameters) : parameters, content);
+            long uploadedPairCount = uploadBody(isChecked ? allowMixedIds(parameters) : parameters, content)
+                    .updateCount();
             if (source.slice() == null || pendingSliceCounts.merge(source.opener(), -1, Integer::sum) == 0) {
                 finishedSourceCount.incrementAndGet();
             }

@@ -66,7 +66,9 @@ final class BatchSender {
     private long durableCount;
     private long additionCount;
     private long skippedCount;
+    private long skippedRowCount;
     private @Nullable String durablePosition;
+    private @Nullable Long replaceId;
 
     BatchSender(WriteCoordinator writes, Account account, EventLoop loop, ImportOptions options) {
         if (options.write().sequence() > Integer.MAX_VALUE) {
@@ -169,6 +171,28 @@ final class BatchSender {
     /** Records that the replace may take effect from now on. */
     void recordCommitStart() {
         hasStartedCommit = true;
+    }
+
+    ImportOptions getOptions() {
+        return options;
+    }
+
+    void setReplaceId(@Nullable Long id) {
+        replaceId = id;
+    }
+
+    /** Returns the ID that the response to a replace of a prefix reports. */
+    @Nullable
+    Long getReplaceId() {
+        return replaceId;
+    }
+
+    void countSkippedRows(long rowCount) {
+        skippedRowCount += rowCount;
+    }
+
+    long getSkippedRowCount() {
+        return skippedRowCount;
     }
 
     boolean hasSentBatches() {

@@ -115,7 +115,11 @@ public final class Importer {
                         ImportStage.VALIDATED_BODY_BYTES,
                         ImportStage.MIN_FREE_DISK_BYTES)) {
                     readBody(
-                            new ImportBody(validateStringBundle(body, file, options)), options, tag, sender::sendBatch);
+                            new ImportBody(validateStringBundle(body, file, options)),
+                            options,
+                            tag,
+                            sender,
+                            sender::sendBatch);
                     return createResponse(sender.finishImport(), List.of(), sender);
                 }
             }
@@ -125,11 +129,11 @@ public final class Importer {
                 return importEvents(countedBody, options, sender);
             }
             if (!options.replaces()) {
-                List<String> ignoredColumns = readBody(countedBody, options, tag, sender::sendBatch);
+                List<String> ignoredColumns = readBody(countedBody, options, tag, sender, sender::sendBatch);
                 return createResponse(sender.finishImport(), ignoredColumns, sender);
             }
             try (TagReplacer replacer = new TagReplacer(replaceContext, targets, sender, options.write())) {
-                List<String> ignoredColumns = readBody(countedBody, options, tag, replacer);
+                List<String> ignoredColumns = readBody(countedBody, options, tag, sender, replacer);
                 return createResponse(
                         replacer.finishReplacement(options.allowsShrink() || options.allowsEmpty()),
                         ignoredColumns,
@@ -148,7 +152,7 @@ public final class Importer {
                         sender,
                         () -> new BatchSpool(environment.disk(), nextImportId.getAndIncrement(), SUM_SPOOL_HEAP_BYTES),
                         createAccount(options))) {
-            List<String> ignoredColumns = readTables(content, options, null, loader);
+            List<String> ignoredColumns = readTables(content, options, null, sender, loader);
             return createResponse(loader.writeSums(), ignoredColumns, sender);
         }
     }
@@ -176,7 +180,13 @@ public final class Importer {
                 .findUnknownTags(sender.listRemovalTags(), WriteOptions.withTimeout(TAG_CHECK_TIMEOUT))
                 .exceptionally(_ -> List.of())
                 .join();
-        return new ImportResponse(pairCount, ignoredColumns, unknownTags, sender.findMatches());
+        return new ImportResponse(
+                pairCount,
+                ignoredColumns,
+                unknownTags,
+                sender.findMatches(),
+                sender.getReplaceId(),
+                sender.getSkippedRowCount());
     }
 
     /**
@@ -209,7 +219,8 @@ public final class Importer {
     }
 
     /** Returns the names of the ignored columns. */
-    private List<String> readBody(ImportBody body, ImportOptions options, @Nullable String tag, ImportBatch.Sink sink)
+    private List<String> readBody(
+            ImportBody body, ImportOptions options, @Nullable String tag, BatchSender sender, ImportBatch.Sink sink)
             throws IOException {
         ImportFormat format = options.format();
         // A bundle of string IDs can expand a hundredfold, so its expanded size decides how much is held back.
@@ -232,7 +243,7 @@ public final class Importer {
             };
             List<String> ignoredColumns = List.of();
             switch (format) {
-                case CSV, IDS, PARTS -> ignoredColumns = readTables(content, options, tag, checkedStage);
+                case CSV, IDS, PARTS -> ignoredColumns = readTables(content, options, tag, sender, checkedStage);
                 case ROARING32, ROARING64 ->
                     new RoaringImportReader(content, options.idScheme(), checkedStage)
                             .readBitmap(Objects.requireNonNull(tag), format == ImportFormat.ROARING64);
@@ -254,14 +265,14 @@ public final class Importer {
 
     /** Reads a table, a list of IDs or several parts, and returns the names of the ignored columns. */
     private List<String> readTables(
-            InputStream content, ImportOptions options, @Nullable String tag, ImportBatch.Sink sink)
+            InputStream content, ImportOptions options, @Nullable String tag, BatchSender sender, ImportBatch.Sink sink)
             throws IOException {
         if (options.format() == ImportFormat.PARTS) {
             return TableParts.readParts(
-                    content, sink, (part, usage, partSink) -> openTable(part, usage, options, tag, partSink));
+                    content, sink, (part, usage, partSink) -> openTable(part, usage, options, tag, sender, partSink));
         }
         TableUsage usage = options.format() == ImportFormat.IDS ? TableUsage.ID_IMPORT : TableUsage.CSV_IMPORT;
-        return openTable(content, usage, options, tag, sink).readRows();
+        return openTable(content, usage, options, tag, sender, sink).readRows();
     }
 
     /** A replace starts from empty tags, so the empty cells of value columns need no update. */
@@ -283,9 +294,14 @@ public final class Importer {
     }
 
     private TableImportReader openTable(
-            InputStream table, TableUsage usage, ImportOptions options, @Nullable String tag, ImportBatch.Sink sink)
+            InputStream table,
+            TableUsage usage,
+            ImportOptions options,
+            @Nullable String tag,
+            BatchSender sender,
+            ImportBatch.Sink sink)
             throws IOException {
-        return new TableImportReader(
+        TableImportReader reader = new TableImportReader(
                 table,
                 tag,
                 options.columns(),
@@ -294,6 +310,8 @@ public final class Importer {
                 createAccount(options),
                 TableImportReader.BLOCK_BYTES,
                 sink);
+        reader.setSkippedRowListener(sender::countSkippedRows);
+        return reader;
     }
 
     private Account createAccount(ImportOptions options) {

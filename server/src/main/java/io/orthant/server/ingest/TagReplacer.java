@@ -4,12 +4,14 @@ import io.orthant.bitmap.expression.TagSet;
 import io.orthant.bitmap.ids.IdSet;
 import io.orthant.bitmap.ids.UpdateBatch;
 import io.orthant.client.OrthantException;
+import io.orthant.client.api.ReplacedPrefix;
 import io.orthant.server.coordinator.tags.TagCoordinator;
 import io.orthant.server.coordinator.tags.TagReplacement;
 import io.orthant.server.coordinator.write.WriteCoordinator;
 import io.orthant.server.coordinator.write.protocol.WriteOptions;
 import io.orthant.server.ingest.batch.ImportBatch;
 import io.orthant.server.placement.cluster.ClusterAdmin;
+import io.orthant.server.placement.cluster.Release;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -83,6 +85,12 @@ final class TagReplacer implements ImportBatch.Sink, AutoCloseable {
         if (!allowsShrink) {
             awaitResult(current.checkShrinkage());
         }
+        ReplacedPrefix prefix = sender.getOptions().replacedPrefix();
+        // A node of release 0.4.0 would refuse the ID in a further part.
+        boolean issuesIds = context.featureVersion().getAsInt() >= Release.SECOND_FEATURE_VERSION;
+        if (prefix != null && (prefix.replaceId() != null || (prefix.fromTag() == null && issuesIds))) {
+            sender.setReplaceId(awaitResult(current.fencePrefix(prefix.prefix(), prefix.replaceId())));
+        }
         awaitResult(sender.checkConnection());
         sender.recordCommitStart();
         awaitResult(current.commit());
@@ -122,7 +130,7 @@ final class TagReplacer implements ImportBatch.Sink, AutoCloseable {
         }
     }
 
-    private static <T> T awaitResult(CompletableFuture<T> future) {
+    private static <T extends @Nullable Object> T awaitResult(CompletableFuture<T> future) {
         try {
             return future.join();
         } catch (CompletionException e) {

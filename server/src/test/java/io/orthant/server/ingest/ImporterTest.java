@@ -57,6 +57,7 @@ class ImporterTest {
                 TableColumns.DEFAULT,
                 replaces,
                 null,
+                null,
                 false,
                 false,
                 WriteOptions.withTimeout(Duration.ofSeconds(1)),

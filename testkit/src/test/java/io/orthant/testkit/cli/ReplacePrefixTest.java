@@ -28,6 +28,7 @@ import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.assertj.core.api.ThrowingConsumer;
 import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -154,21 +155,80 @@ class ReplacePrefixTest {
         assertThat(readCounts("resume:")).hasSize(TAG_COUNT);
     }
 
-    /** Gives each tag the one member {@code userId}, and fails after {@code maxPartCount} parts. */
+    @Test
+    void laterReplaceEndsARunningOne() {
+        Assumptions.assumeTrue(idType == IdType.INTEGER);
+        ThrowingConsumer<Integer> overtaker = partNumber -> {
+            if (partNumber == 2) {
+                runReplace("race:", 2, _ -> {});
+            }
+        };
+
+        assertThatThrownBy(() -> runReplace("race:", 1, overtaker)).hasMessageContaining("a later replace");
+
+        assertThat(client.count("ANY(race:*)")).isEqualTo(1);
+        assertThat(readCounts("race:")).hasSize(TAG_COUNT);
+    }
+
+    @Test
+    void shrinkGuardCountsOnlyTheUsersThatTheTokenCanAdd() throws IOException {
+        addUsers("known:a", 0, 1, 2, 3);
+        Files.writeString(
+                directory.resolve("token"), client.getAdmin().createToken("partner", List.of("write"), "known:"));
+        String command = "ORTHANT_TOKEN=$(cat token) $ORTHANT import known.csv --replace-prefix known: 2>&1";
+
+        Files.writeString(directory.resolve("known.csv"), HEADER + formatRows("known:", 1, 0, 901, 902, 903));
+        assertThat(shell.runScript("! " + command)).contains("from 4 to 1 members", "unknown users");
+
+        Files.writeString(directory.resolve("known.csv"), HEADER + formatRows("known:", 1, 0, 1, 902, 903));
+        shell.runScript(command);
+        assertThat(readCounts("known:")).isEqualTo(Map.of("known:0", 2L, "known:a", 0L));
+    }
+
+    @Test
+    void importsWorkUnderAMinimumAudienceSize() throws IOException {
+        addUsers("small:0", 0, 1, 2);
+        addUsers("small:1", 3, 4, 5);
+        Files.writeString(directory.resolve("small.csv"), HEADER + formatRows("small:", 1, 0, 1));
+        Files.writeString(directory.resolve("tiers.csv"), "user_id,tier\n" + getId(0) + ",gold\n");
+        Files.writeString(
+                directory.resolve("admin"), client.getAdmin().createToken("admin-" + idType, List.of("admin"), null));
+
+        String output = shell.runScript("""
+                export ORTHANT_TOKEN=$(cat admin)
+                $ORTHANT group set small --role write --write-prefix small: --write-prefix tier: --min-audience-size 5
+                export ORTHANT_TOKEN=$($ORTHANT token create member --group small)
+                $ORTHANT import small.csv --replace-prefix small: 2>&1 || true
+                $ORTHANT import tiers.csv --tag-columns tier
+                $ORTHANT import tiers.csv --tag-columns tier 2>&1 || true
+                """);
+
+        assertThat(output).contains("from 6 to 2 members", "Imported 1 pair", "some users have one tag");
+    }
+
+    /** Fails after {@code maxPartCount} parts. */
     private static void runReplace(long userId, int maxPartCount) throws IOException, InterruptedException {
+        runReplace("resume:", userId, partNumber -> {
+            if (partNumber > maxPartCount) {
+                throw new IllegalStateException("interrupted");
+            }
+        });
+    }
+
+    /** Gives each tag the one member {@code userId}, and calls {@code beforePart} with 1, 2 and 3. */
+    private static void runReplace(String prefix, long userId, ThrowingConsumer<Integer> beforePart)
+            throws IOException, InterruptedException {
         UpdateBatch.Builder batch = new UpdateBatch.Builder();
         IntStream.range(0, TAG_COUNT)
-                .forEach(index -> batch.append(UpdateBatch.Kind.ADD, "resume:" + index, IdSet.of(userId)));
+                .forEach(index -> batch.append(UpdateBatch.Kind.ADD, prefix + index, IdSet.of(userId)));
         ImportSettings settings = new ImportSettings(null, null, "", TableColumns.DEFAULT, false, false, 1);
         AtomicInteger partCount = new AtomicInteger();
-        try (PrefixReplace replace = new PrefixReplace(client, settings, "resume:")) {
+        try (PrefixReplace replace = new PrefixReplace(client, settings, prefix)) {
             replace.addBatch("input", batch.build());
             replace.replaceParts((_, parameters, opener) -> {
-                if (partCount.incrementAndGet() > maxPartCount) {
-                    throw new IllegalStateException("interrupted");
-                }
+                beforePart.accept(partCount.incrementAndGet());
                 try (InputStream body = opener.openBody()) {
-                    client.importData(parameters, body);
+                    return client.importData(parameters, body);
                 } catch (IOException e) {
                     throw new UncheckedIOException(e);
                 }

@@ -70,6 +70,24 @@ class TableImportTest {
     }
 
     @Test
+    void readsTheItemsOfAnUnsignedListWithoutASign() throws IOException {
+        shell.runScript("$ORTHANT import $TABLES/unsigned-lists.parquet --tag-columns u32,u64");
+
+        assertThat(client.count("u32:4000000000 AND u64:18000000000000000000")).isEqualTo(1);
+    }
+
+    @Test
+    void refusesAnInt96TimeWhoseDateDependsOnItsUnknownZone() throws IOException {
+        String command = "$ORTHANT import $TABLES/int96.parquet --tag-template 'int96:{ts:date}' --time-zone ";
+
+        assertThat(shell.runScript("! " + command + "America/New_York 2>&1"))
+                .contains("could be on 2027-01-09 or on 2027-01-08", "--time-zone");
+        shell.runScript(command + "Europe/Berlin");
+
+        assertThat(client.count("int96:2027-01-09")).isEqualTo(1);
+    }
+
+    @Test
     void importsParquetWithAnUnnamedColumn() throws IOException {
         shell.runScript("$ORTHANT import $TABLES/unnamed.parquet --tag unnamed");
 

@@ -228,6 +228,10 @@ public final class ImportCommand implements Callable<Integer> {
                             "pair"),
                     Terminal.formatQuantity(result.sourceCount(), "file"),
                     (System.nanoTime() - startNanos) / 1e9);
+            if (bulkImport.getSkippedRowCount() > 0) {
+                System.out.println("Skipped " + Terminal.formatQuantity(bulkImport.getSkippedRowCount(), "row")
+                        + " without a value in a column of the template or the sum");
+            }
             UserMatches matches = bulkImport.findMatches();
             if (matches != null) {
                 System.out.printf(

@@ -11,10 +11,14 @@ import dev.hardwood.row.PqStruct;
 import dev.hardwood.schema.SchemaNode;
 import io.orthant.client.api.TableColumns;
 import io.orthant.server.ingest.format.ColumnSelection;
+import io.orthant.server.ingest.format.EventTimes;
 import io.orthant.server.ingest.format.RowMapping;
 import java.math.BigDecimal;
 import java.time.Duration;
+import java.time.Instant;
+import java.time.LocalDateTime;
 import java.time.Period;
+import java.time.ZoneOffset;
 import java.util.HashMap;
 import java.util.Locale;
 import java.util.Map;
@@ -42,15 +46,19 @@ record ParquetColumn(
         /** A list of the values of a tag column. */
         LIST,
         FLOAT16,
+        /** INT96 that gives a date. Spark and Hive store an instant in it, and other writers a local time too. */
+        TIME_WITHOUT_ZONE,
         OTHER
     }
 
-    static ParquetColumn of(int index, SchemaNode node, TableColumns columns) {
+    /** @param createdBy the writer that the file names */
+    static ParquetColumn of(int index, SchemaNode node, TableColumns columns, @Nullable String createdBy) {
         if (!(node instanceof SchemaNode.PrimitiveNode field)) {
+            boolean isList = ParquetProjection.isTagList(node, columns);
             return new ParquetColumn(
                     index,
-                    ParquetProjection.isTagList(node, columns) ? Kind.LIST : Kind.NESTED,
-                    false,
+                    isList ? Kind.LIST : Kind.NESTED,
+                    isList && isUnsigned(((SchemaNode.GroupNode) node).getListElement()),
                     false,
                     Map.of());
         }
@@ -67,13 +75,26 @@ record ParquetColumn(
             kind = isIdColumn || type == null ? Kind.TEXT : Kind.REPEATED_TEXT;
         } else if (type instanceof LogicalType.Float16Type) {
             kind = Kind.FLOAT16;
+        } else if (field.type() == PhysicalType.INT96
+                && !String.valueOf(createdBy).startsWith("parquet-mr")
+                && isDateColumn(field.name(), columns)) {
+            kind = Kind.TIME_WITHOUT_ZONE;
         }
-        return new ParquetColumn(
-                index,
-                kind,
-                type instanceof LogicalType.IntType integer && !integer.isSigned(),
-                isIdColumn,
-                new HashMap<>());
+        return new ParquetColumn(index, kind, isUnsigned(field), isIdColumn, new HashMap<>());
+    }
+
+    private static boolean isUnsigned(@Nullable SchemaNode node) {
+        return node instanceof SchemaNode.PrimitiveNode field
+                && field.logicalType() instanceof LogicalType.IntType integer
+                && !integer.isSigned();
+    }
+
+    private static boolean isDateColumn(String name, TableColumns columns) {
+        if (columns.rules().tagTemplate() == null) {
+            return false;
+        }
+        RowMapping mapping = new RowMapping(columns);
+        return mapping.isDateColumn(mapping.findInput(name));
     }
 
     void appendValue(RowReader row, CsvBuffer csv) {
@@ -99,7 +120,7 @@ record ParquetColumn(
                         .map(this::formatValue)
                         .collect(Collectors.joining(RowMapping.ITEM_SEPARATOR))
                         .getBytes(UTF_8));
-            case FLOAT16, OTHER ->
+            case FLOAT16, TIME_WITHOUT_ZONE, OTHER ->
                 csv.appendText(formatValue(row.getValue(index)).getBytes(UTF_8));
         }
     }
@@ -145,6 +166,11 @@ record ParquetColumn(
     private String formatValue(@Nullable Object value) {
         return switch (value) {
             case null -> "";
+            case Integer number when isUnsigned -> Integer.toUnsignedString(number);
+            case Long number when isUnsigned -> Long.toUnsignedString(number);
+            case Instant time
+            when kind == Kind.TIME_WITHOUT_ZONE ->
+                LocalDateTime.ofInstant(time, ZoneOffset.UTC) + EventTimes.UNKNOWN_ZONE_SUFFIX;
             case Double number -> formatFloatingPoint(number, 0x1p53);
             case Float number -> formatFloatingPoint(number, kind == Kind.FLOAT16 ? 0x1p11 : 0x1p24);
             case PqInterval interval ->

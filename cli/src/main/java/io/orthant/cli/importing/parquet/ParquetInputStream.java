@@ -103,7 +103,8 @@ public final class ParquetInputStream extends GeneratedInputStream {
                     index -> ParquetColumn.of(
                             readsAllFields ? fields.indexOf(readFields.get(index)) : index,
                             readFields.get(index),
-                            columns));
+                            columns,
+                            original.getFileMetaData().createdBy()));
             bytesPerRow = (double) Files.size(path)
                     / Math.max(1, file.getFileMetaData().numRows());
             ParquetFileReader.RowReaderBuilder builder = file.buildRowReader()

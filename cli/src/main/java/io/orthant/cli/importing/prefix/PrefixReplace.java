@@ -3,6 +3,7 @@ package io.orthant.cli.importing.prefix;
 import io.orthant.bitmap.expression.TagInterval;
 import io.orthant.bitmap.expression.TagNames;
 import io.orthant.bitmap.ids.UpdateBatch;
+import io.orthant.bitmap.ids.ValueUpdates;
 import io.orthant.cli.importing.prefix.PairSorter.Size;
 import io.orthant.cli.importing.source.ImportSettings;
 import io.orthant.client.OrthantClient;
@@ -10,6 +11,8 @@ import io.orthant.client.OrthantException;
 import io.orthant.client.api.IdType;
 import io.orthant.client.api.ImportFormat;
 import io.orthant.client.api.ImportParameters;
+import io.orthant.client.api.ImportResponse;
+import io.orthant.client.api.QueryOptions;
 import io.orthant.client.api.ReplacedPrefix;
 import io.orthant.client.api.TagCount;
 import io.orthant.client.api.TagsResponse;
@@ -17,6 +20,7 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -24,6 +28,8 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Queue;
+import java.util.Set;
+import java.util.SplittableRandom;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutionException;
@@ -54,9 +60,15 @@ public final class PrefixReplace implements Closeable {
 
     private static final int LISTED_TAG_COUNT = 2000;
 
+    /** Gives the share of unknown users to within half a percent, and fits one request. */
+    private static final int MAX_SAMPLE_COUNT = 50_000;
+
+    private static final QueryOptions QUERY = new QueryOptions(0, null, true, Duration.ofMinutes(1), null);
+
     /** Sends a request until it has succeeded. */
     public interface Uploader {
-        void uploadPart(String description, ImportParameters parameters, BodyOpener body) throws InterruptedException;
+        ImportResponse uploadPart(String description, ImportParameters parameters, BodyOpener body)
+                throws InterruptedException;
     }
 
     /** Opens the body of a request anew for each attempt. */
@@ -134,14 +146,22 @@ public final class PrefixReplace implements Closeable {
             checkShrinkage();
         }
         boolean hasStringIds = client.getIdType() == IdType.STRING;
-        visitParts(parts, part -> {
-            uploader.uploadPart(
-                    "the tags " + TagNames.describe(part.tags.toString()),
-                    ImportParameters.ofPrefix(ImportFormat.BUNDLE, part.bounds, true, true),
-                    () -> new PartBody(file.new MergingReader(part.tags), hasStringIds));
-            tagCount.addAndGet(part.tagCount);
-            pairCount.addAndGet(part.pairCount);
-        });
+        Long replaceId =
+                uploadPart(uploader, planned.getFirst(), null, hasStringIds).replaceId();
+        visitParts(planned.subList(1, planned.size()), part -> uploadPart(uploader, part, replaceId, hasStringIds));
+    }
+
+    /** With the {@code replaceId} of the first part, the cluster refuses the part once another replace of the prefix has begun. */
+    private ImportResponse uploadPart(Uploader uploader, Part part, @Nullable Long replaceId, boolean hasStringIds)
+            throws InterruptedException {
+        ReplacedPrefix bounds = new ReplacedPrefix(prefix, part.bounds.fromTag(), part.bounds.toTag(), replaceId);
+        ImportResponse response = uploader.uploadPart(
+                "the tags " + TagNames.describe(part.tags.toString()),
+                ImportParameters.ofPrefix(ImportFormat.BUNDLE, bounds, true, true),
+                () -> new PartBody(file.new MergingReader(part.tags), hasStringIds));
+        tagCount.addAndGet(part.tagCount);
+        pairCount.addAndGet(part.pairCount);
+        return response;
     }
 
     /** Any thread may call it. */
@@ -188,34 +208,68 @@ public final class PrefixReplace implements Closeable {
         return new Part(new ReplacedPrefix(prefix, fromTag, toTag), tags, partTagCount, size.pairCount());
     }
 
+    /** Returns a lower bound if a minimum audience size withholds the sizes of some tags. */
     private long countCurrentPairs() {
         long count = 0;
+        boolean isWithheld = false;
         for (String fromTag = prefix; fromTag != null; ) {
             TagsResponse page = client.listTags(prefix, fromTag, LISTED_TAG_COUNT);
-            count += page.tags().stream().mapToLong(TagCount::count).sum();
+            for (TagCount tag : page.tags()) {
+                count += Objects.requireNonNullElse(tag.disclosedCount(), 0L);
+                isWithheld |= tag.disclosedCount() == null;
+            }
             fromTag = page.nextTag();
         }
-        return count;
+        Long userCount = isWithheld
+                ? client.count("ANY(" + TagNames.quote(prefix) + "*)", QUERY).disclosedCount()
+                : null;
+        return userCount == null ? count : Math.max(count, userCount);
     }
 
-    /** Rows may repeat, so it counts the pairs in the sorted file, until they suffice. */
+    /** Rows may repeat, so it counts the pairs in the sorted file. It reads all of them only if the token skips unknown users. */
     private void checkShrinkage() throws InterruptedException {
         long currentCount = countCurrentPairs();
-        AtomicLong newCount = new AtomicLong();
+        boolean skipsUnknownUsers = currentCount > 0 && !client.getIdentity().allowNewUsers();
+        long sampleInterval = Math.max(1, Math.ceilDiv(getProgress().totalPairCount(), MAX_SAMPLE_COUNT));
+        AtomicLong inputCount = new AtomicLong();
+        Queue<String> sampledUsers = new ConcurrentLinkedQueue<>();
         visitParts(parts, part -> {
-            if (2 * newCount.get() < currentCount) {
+            if (skipsUnknownUsers || 2 * inputCount.get() < currentCount) {
                 SpoolFile.MergingReader reader = file.new MergingReader(part.tags);
+                SplittableRandom random =
+                        new SplittableRandom(part.tags.toString().hashCode());
                 for (SpoolFile.Entry entry = reader.readEntry(); entry != null; entry = reader.readEntry()) {
-                    newCount.addAndGet(entry.userIds().getCardinality());
+                    inputCount.addAndGet(entry.userIds().getCardinality());
+                    if (skipsUnknownUsers) {
+                        ValueUpdates.listIds(entry.userIds().openCursor()).stream()
+                                .filter(_ -> random.nextLong(sampleInterval) == 0)
+                                .forEach(userId -> sampledUsers.add(userId.toString()));
+                    }
                 }
             }
         });
-        if (2 * newCount.get() < currentCount) {
+        long newCount = Math.round(inputCount.get() * measureKnownShare(List.copyOf(sampledUsers)));
+        if (2 * newCount < currentCount) {
             throw createRefusal("the replace would shrink the tags of the prefix " + TagNames.describe(prefix)
-                    + " from " + currentCount + " to " + newCount
-                    + " members, which is less than half, as after a failed export or with a file of only the"
-                    + " changed rows; if the input is complete, pass --allow-shrink");
+                    + " from " + currentCount + " to " + newCount + " members, which is less than half, "
+                    + (newCount < inputCount.get()
+                            ? "since this token skips the unknown users among the " + inputCount + " pairs of the input"
+                            : "as after a failed export or with a file of only the changed rows")
+                    + "; if the input is complete, pass --allow-shrink");
         }
+    }
+
+    /** Returns 1 for no users. A user counts as often as it occurs. */
+    private double measureKnownShare(List<String> userIds) {
+        if (userIds.isEmpty()) {
+            return 1;
+        }
+        Set<String> unknownUsers =
+                Set.copyOf(client.findUnknownUsers(userIds.stream().distinct().toList()));
+        return (double) userIds.stream()
+                        .filter(userId -> !unknownUsers.contains(userId))
+                        .count()
+                / userIds.size();
     }
 
     /** Visits in parallel. After a failure, the running actions end and no other starts. */

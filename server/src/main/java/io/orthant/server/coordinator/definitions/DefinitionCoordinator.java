@@ -4,6 +4,7 @@ import io.orthant.bitmap.IdInterval;
 import io.orthant.bitmap.expression.ExpressionException;
 import io.orthant.bitmap.expression.ExpressionExpander;
 import io.orthant.client.ErrorCode;
+import io.orthant.client.FailedRange;
 import io.orthant.client.OrthantException;
 import io.orthant.client.api.DefineRequest;
 import io.orthant.client.api.DefineResponse;
@@ -94,6 +95,37 @@ public final class DefinitionCoordinator {
     /** Returns a catalog with every change that was acknowledged before this call. */
     public CompletableFuture<Catalog> readCatalog(ReadOptions options) {
         return reader.readCatalog(reader.getCopy(), options);
+    }
+
+    /** Like {@link #readCatalog}, but needs only one range of the interval, since an acknowledged change is in all of them (I7). */
+    public CompletableFuture<Catalog> readCatalogFromAnyRange(ReadOptions options) {
+        long startNanos = environment.loop().getNanoTime();
+        return readCatalog(options).exceptionallyCompose(failure -> {
+            OrthantException error = OrthantException.from(failure);
+            IdInterval other = error.getCode() == ErrorCode.RANGE_UNAVAILABLE
+                    ? findOtherInterval(options.interval(), error.getFailedRanges())
+                    : null;
+            return other == null
+                    ? CompletableFuture.failedFuture(failure)
+                    : readCatalogFromAnyRange(
+                            reader.subtractElapsed(options, startNanos).withInterval(other));
+        });
+    }
+
+    /** Returns the first part of {@code interval} outside {@code failedRanges}, which are ascending, or null if that is none or all of it. */
+    private static @Nullable IdInterval findOtherInterval(IdInterval interval, List<FailedRange> failedRanges) {
+        long firstId = interval.firstId();
+        for (FailedRange failed : failedRanges) {
+            if (failed.fromId() > firstId) {
+                return failed.fromId() > interval.lastId() ? null : new IdInterval(firstId, failed.fromId() - 1);
+            }
+            Long toId = failed.toId();
+            if (toId == null || toId > interval.lastId()) {
+                return null;
+            }
+            firstId = Math.max(firstId, toId);
+        }
+        return firstId == interval.firstId() ? null : new IdInterval(firstId, interval.lastId());
     }
 
     /** Returns the current date in the time zone of {@code catalog}. */

@@ -5,14 +5,20 @@ import io.orthant.bitmap.expression.TagSet;
 import io.orthant.bitmap.ids.UpdateBatch;
 import io.orthant.client.ErrorCode;
 import io.orthant.client.OrthantException;
+import io.orthant.server.codec.Checksums;
 import io.orthant.server.replica.tags.TargetSizes;
+import java.nio.charset.StandardCharsets;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** A replace whose new members are being staged. Any thread may call it, and each call has the request's whole timeout. */
 public final class TagReplacement {
     /** Follows the tag in the error of {@link #checkTargetsAreEmpty}. */
     public static final String NOT_EMPTY_CLAUSE = " has members already; pass ";
+
+    private static final int PREFIX_HASH_BYTES = 16;
 
     private final TagTransaction transaction;
     private final TagSet targets;
@@ -88,6 +94,37 @@ public final class TagReplacement {
                 "the replace would shrink " + name + " from " + currentCount + " to " + stagedCount
                         + " members, which is less than half, as after a failed export or with a file of only the"
                         + " changed rows; if the input is complete, pass allow_shrink=true");
+    }
+
+    /**
+     * Orders this part among the replaces of {@code prefix}, and fails with {@code conflict} if a later one has begun. A replace's ID is
+     * the operation ID of its first part, and each range keeps the highest as the sequence of a producer. A part holds its locks from
+     * before this call, so it either commits before the later replace reaches its tags, or fails here.
+     *
+     * @param replaceId null for the first part
+     * @return the ID of the replace, or null if an earlier attempt of the request has committed
+     */
+    public CompletableFuture<@Nullable Long> fencePrefix(String prefix, @Nullable Long replaceId) {
+        if (!transaction.isAdmitted()) {
+            return CompletableFuture.completedFuture(replaceId);
+        }
+        long fenceId = replaceId == null ? transaction.getOperationId() : replaceId;
+        if (fenceId > transaction.getOperationId()) {
+            return CompletableFuture.failedFuture(new OrthantException(
+                    ErrorCode.INVALID_REQUEST, "replace_id " + fenceId + " is not from a response of this cluster"));
+        }
+        byte[] hash = Checksums.createSha256().digest(prefix.getBytes(StandardCharsets.UTF_8));
+        return transaction
+                .recordSequence("replace-prefix-" + HexFormat.of().formatHex(hash, 0, PREFIX_HASH_BYTES), fenceId)
+                .thenApply(isCurrent -> {
+                    if (!isCurrent) {
+                        throw new OrthantException(
+                                ErrorCode.CONFLICT,
+                                "a later replace of the prefix " + TagNames.describe(prefix)
+                                        + " has begun, and takes its tags over");
+                    }
+                    return fenceId;
+                });
     }
 
     /** Switches all ranges to the new members. Every call of {@link #addMembers} must have succeeded. */

@@ -1,5 +1,6 @@
 package io.orthant.server.coordinator.tags;
 
+import io.orthant.bitmap.expression.TagSet;
 import io.orthant.bitmap.ids.UpdateBatch;
 import io.orthant.client.ErrorCode;
 import io.orthant.client.OrthantException;
@@ -117,6 +118,17 @@ final class TagTransaction {
                 });
     }
 
+    /** Records a sequence in every range, with a step that has no other effect. Returns false if one has a higher sequence. */
+    CompletableFuture<Boolean> recordSequence(String producerId, long sequence) {
+        return writes.applyTagStep(
+                        new TagStep.Stage(0, new TagOperation.Drop(TagSet.EMPTY)),
+                        new WriteOptions(producerId, sequence, options.timeout()))
+                .thenApply(_ -> true)
+                .exceptionallyCompose(failure -> OrthantException.from(failure).getCode() == ErrorCode.CONFLICT
+                        ? CompletableFuture.completedFuture(false)
+                        : TagFailure.REJECTED.translateFailure(failure));
+    }
+
     /** Returns the number of pairs that were skipped because their users are unknown. */
     CompletableFuture<Long> stageMembers(UpdateBatch batch) {
         if (!isAdmitted()) {
@@ -175,6 +187,10 @@ final class TagTransaction {
             isRenewing = false;
             var _ = finisher.abortOperation(admission.operationId());
         }
+    }
+
+    long getOperationId() {
+        return admission.operationId();
     }
 
     /** Returns false if an earlier attempt of the request has committed, which leaves nothing to stage. */

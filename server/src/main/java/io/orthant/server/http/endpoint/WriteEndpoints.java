@@ -7,9 +7,12 @@ import io.orthant.bitmap.ids.IdSet;
 import io.orthant.bitmap.ids.UpdateBatch;
 import io.orthant.bitmap.ids.UpdateBatch.Kind;
 import io.orthant.client.ErrorCode;
+import io.orthant.client.FailedRange;
 import io.orthant.client.OrthantException;
 import io.orthant.client.api.DeleteResponse;
 import io.orthant.client.api.DropResponse;
+import io.orthant.client.api.ImportFormat;
+import io.orthant.client.api.ReplacedPrefix;
 import io.orthant.client.api.RowRules;
 import io.orthant.client.api.TableColumns;
 import io.orthant.client.api.UnknownUsersResponse;
@@ -47,8 +50,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Updates, imports, and the operations on whole tags and users. */
 public final class WriteEndpoints {
@@ -140,6 +145,7 @@ public final class WriteEndpoints {
                                 Fields.PREFIX,
                                 Fields.FROM_TAG,
                                 Fields.TO_TAG,
+                                Fields.REPLACE_ID,
                                 Fields.ALLOW_EMPTY,
                                 Fields.ALLOW_SHRINK,
                                 Fields.ALLOW_MIXED_IDS,
@@ -309,12 +315,46 @@ public final class WriteEndpoints {
                 parameters.getOrDefault(Fields.COUNT_ROWS, false),
                 parameters.find(Fields.TIME_ZONE),
                 parameters.find(Fields.INCREMENT_ID));
-        return rules.needsTimeZone()
-                ? rules.withTimeZone(definitions
-                        .readCatalog(QueryEndpoints.getReadOptions(request))
-                        .join()
-                        .getTimeZone())
-                : rules;
+        return rules.needsTimeZone() ? rules.withTimeZone(readTimeZone(request)) : rules;
+    }
+
+    /** A failure rejects the import everywhere, so that a client may send it to another node. */
+    private String readTimeZone(Request request) {
+        try {
+            return definitions
+                    .readCatalogFromAnyRange(QueryEndpoints.getReadOptions(request))
+                    .join()
+                    .getTimeZone();
+        } catch (CompletionException e) {
+            OrthantException error = OrthantException.from(e);
+            throw error.getFailedRanges().isEmpty() && error.getCode() != ErrorCode.TIMEOUT
+                    ? error
+                    : new OrthantException(
+                            error.getCode(),
+                            "cannot read the cluster's time zone: " + error.getDetail() + "; nothing was imported",
+                            List.of(new FailedRange(0, null, FailedRange.Outcome.REJECTED)),
+                            error);
+        }
+    }
+
+    /** A generated client may send the default also with a format that has no columns. */
+    private static @Nullable String findIdColumn(Parameters parameters) {
+        String idColumn = parameters.find(Fields.ID_COLUMN);
+        ImportFormat format = parameters.require(Fields.IMPORT_FORMAT);
+        boolean isTable = format == ImportFormat.CSV || format == ImportFormat.PARTS;
+        return !isTable && TableColumns.DEFAULT.getIdColumnName().equals(idColumn) ? null : idColumn;
+    }
+
+    private static @Nullable ReplacedPrefix findReplacedPrefix(Parameters parameters) {
+        String prefix = parameters.find(Fields.PREFIX);
+        Long replaceId = parameters.find(Fields.REPLACE_ID);
+        if (prefix == null && replaceId != null) {
+            throw Parameters.createError("replace_id needs the parameter prefix");
+        }
+        return prefix == null
+                ? null
+                : new ReplacedPrefix(
+                        prefix, parameters.find(Fields.FROM_TAG), parameters.find(Fields.TO_TAG), replaceId);
     }
 
     private CompletableFuture<?> importBody(Request request) {
@@ -323,7 +363,7 @@ public final class WriteEndpoints {
                 parameters.require(Fields.IMPORT_FORMAT),
                 idScheme.get(),
                 parameters.find(Fields.TAG),
-                TableColumns.parse(parameters.find(Fields.ID_COLUMN), parameters.find(Fields.TAG_COLUMNS))
+                TableColumns.parse(findIdColumn(parameters), parameters.find(Fields.TAG_COLUMNS))
                         .withMixedIds(parameters.getOrDefault(Fields.ALLOW_MIXED_IDS, false))
                         .withRules(getRowRules(request)),
                 parameters.find(Fields.IMPORT_MODE) == Fields.ImportMode.REPLACE,
@@ -331,6 +371,7 @@ public final class WriteEndpoints {
                         parameters.find(Fields.PREFIX),
                         parameters.find(Fields.FROM_TAG),
                         parameters.find(Fields.TO_TAG)),
+                findReplacedPrefix(parameters),
                 parameters.getOrDefault(Fields.ALLOW_EMPTY, false),
                 parameters.getOrDefault(Fields.ALLOW_SHRINK, false),
                 getWriteOptions(request, DEFAULT_IMPORT_TIMEOUT),

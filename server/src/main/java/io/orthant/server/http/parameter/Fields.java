@@ -48,6 +48,7 @@ public final class Fields {
 
     public static final Field<String> PRODUCER_ID = Field.ofText("producer_id");
     public static final Field<Long> SEQUENCE = new Field<>("sequence", false, JsonValues::readId);
+    public static final Field<Long> REPLACE_ID = new Field<>("replace_id", false, JsonValues::readId);
     public static final Field<Boolean> IF_ABSENT = Field.ofBoolean("if_absent");
     public static final Field<Boolean> SUPPRESS = Field.ofBoolean("suppress");
     public static final Field<ImportFormat> IMPORT_FORMAT = Field.ofEnum("format", ImportFormat.class);

@@ -2,6 +2,7 @@ package io.orthant.server.ingest.batch;
 
 import io.orthant.bitmap.expression.TagInterval;
 import io.orthant.client.api.ImportFormat;
+import io.orthant.client.api.ReplacedPrefix;
 import io.orthant.client.api.TableColumns;
 import io.orthant.server.coordinator.write.protocol.TagScope;
 import io.orthant.server.coordinator.write.protocol.WriteOptions;
@@ -14,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param tag not normalized yet; required for formats that name no tags
  * @param replaces whether the input replaces the members of {@code tag}, or of all tags of the tag columns, instead of adding to them
  * @param replacedTags unless null, the input names its tags, which must lie in this interval, and replaces all of the interval
+ * @param replacedPrefix the parameters that give {@code replacedTags}
  * @param allowsEmpty whether a replace accepts an input that adds no user
  * @param allowsShrink whether a replace may leave a target with less than half of its pairs; {@code allowsEmpty} implies it
  * @param write its timeout limits the wait for each acknowledgement, and its producer fences earlier attempts
@@ -28,6 +30,7 @@ public record ImportOptions(
         TableColumns columns,
         boolean replaces,
         @Nullable TagInterval replacedTags,
+        @Nullable ReplacedPrefix replacedPrefix,
         boolean allowsEmpty,
         boolean allowsShrink,
         WriteOptions write,

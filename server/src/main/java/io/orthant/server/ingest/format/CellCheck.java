@@ -22,6 +22,14 @@ final class CellCheck {
     private static final Pattern NULL_MARKER =
             Pattern.compile("\\\\{1,2}N|NULL|null|NaN|<NA>|#N/A|#REF!|#VALUE!|#NAME\\?|#DIV/0!|#NUM!|#NULL!");
 
+    /** What programs print for a missing value. Among tags, these are ordinary words too often. */
+    private static final Pattern MISSING_WORD = Pattern.compile(
+            "undefined|None|Null|nil|nan|NA|N/A|n/a|NaT|[(<](null|NULL|nil|none)[)>]|\\[object Object]");
+
+    /** A spreadsheet's text, as in ="007" and '007, or a program's literal, as in b'x', 'x', UUID('x') and ObjectId("x"). */
+    private static final Pattern WRAPPED_ID = Pattern.compile(
+            "(?s)=\".*\"|'[-+=0-9].*|[bu]?'.+'|[A-Za-z][\\w.]*\\((['\"]).*\\1\\)|(Some|Optional)[(\\[].*[)\\]]");
+
     /** As a spreadsheet or a floating-point column rounds a long number. Hexadecimal IDs such as 12e45 do not match. */
     private static final Pattern ROUNDED_NUMBER = Pattern.compile("-?[0-9]([.,][0-9]+[eE]\\+?|[eE]\\+)[0-9]+");
 
@@ -64,6 +72,29 @@ final class CellCheck {
         return !value.isEmpty()
                 && canStartNullMarker(value.charAt(0))
                 && NULL_MARKER.matcher(value).matches();
+    }
+
+    /** Returns whether a cell that can only hold a number, a time or an ID stands for none. A failed formula does not. */
+    static boolean isMissingValue(String value) {
+        return MISSING_WORD.matcher(value).matches()
+                || (isNullMarker(value) && !isFormulaError(value.toCharArray(), 0, value.length()));
+    }
+
+    /** Spares most IDs the patterns of {@link #isMissingValue} and {@link #isWrappedId}. */
+    static boolean mayStandForNoId(char first, char last) {
+        return first == 'N'
+                || first == 'n'
+                || first == '\''
+                || last == '\''
+                || last == '"'
+                || last == ')'
+                || last == ']'
+                || last == '>'
+                || (first == 'u' && last == 'd');
+    }
+
+    static boolean isWrappedId(String value) {
+        return WRAPPED_ID.matcher(value).matches();
     }
 
     static boolean canStartNullMarker(char character) {
@@ -150,6 +181,17 @@ final class CellCheck {
         }
         if (usage == TableUsage.ID_IMPORT && layout.isVerbatim()) {
             return null;
+        }
+        if (mayStandForNoId(userIdText.charAt(0), userIdText.charAt(userIdText.length() - 1))) {
+            if (!isUserIdQuoted && isMissingValue(userIdText)) {
+                return "stands for a missing value; delete the row or, " + QUOTING_REMEDY;
+            }
+            // A writer must quote a field with quotes, so that states nothing.
+            boolean hasQuotes = userIdText.indexOf('"') >= 0;
+            if ((!isUserIdQuoted || hasQuotes) && isWrappedId(userIdText)) {
+                return "wraps an ID in the syntax of a spreadsheet or a program; write the ID alone or, "
+                        + (hasQuotes ? "if that is the ID, import a list with the format ids" : QUOTING_REMEDY);
+            }
         }
         if (userIdText.indexOf(',') >= 0 && CellValues.isCollection(userIdText.toCharArray(), 0, userIdText.length())) {
             return IS_COLLECTION;

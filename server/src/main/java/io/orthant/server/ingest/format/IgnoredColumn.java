@@ -37,6 +37,10 @@ public enum IgnoredColumn {
     private static final List<String> REMOVAL_OPERATIONS = List.of(
             "del", "rem", "drop", "erase", "unset", "exclude", "subtract", "retract", "truncate", "preimage", "before");
 
+    /** Beside a word for a removal, these still speak of the row. */
+    private static final List<String> ROW_WORDS =
+            List.of("soft", "hard", "row", "record", "event", "cdc", "op", "is", "to");
+
     /** Longer values are words, such as {@code buy}. */
     private static final int MAX_CODE_LENGTH = 2;
 
@@ -177,6 +181,21 @@ public enum IgnoredColumn {
     public boolean indicatesRemoval(String value) {
         String text = value.strip();
         return !text.isEmpty() && indicatesRemoval(text.toCharArray(), 0, text.length());
+    }
+
+    /**
+     * Returns whether a value that {@link #indicatesRemoval} also has a word that no log of changes uses, as {@code product_removed}
+     * and {@code remove_from_cart} do. Among events, that says what has happened, and not that the row is removed.
+     */
+    public boolean namesEvent(String value) {
+        return !isFlag()
+                && value.length() > MAX_CODE_LENGTH
+                && WORD_BOUNDARY
+                        .splitAsStream(value.strip())
+                        .map(word -> word.toLowerCase(Locale.ROOT))
+                        .anyMatch(word -> !word.isEmpty()
+                                && Stream.of(REMOVAL_WORDS, REMOVAL_OPERATIONS, ADDITION_CODES, ROW_WORDS)
+                                        .noneMatch(words -> words.contains(word)));
     }
 
     /** Tests a nonempty field without padding. */

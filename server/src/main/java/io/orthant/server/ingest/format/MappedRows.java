@@ -27,6 +27,7 @@ final class MappedRows {
     private final String[] cells;
     private final List<ImportBatch> batches = new ArrayList<>();
     private RowCollector collector;
+    private long skippedRowCount;
     private long batchBytes;
 
     MappedRows(TableLayout layout, RowMapping mapping) {
@@ -42,8 +43,21 @@ final class MappedRows {
         Arrays.fill(cells, "");
     }
 
-    boolean isNumberColumn(int column) {
-        return mapping.isNumberColumn(inputIndexes[column]);
+    /** Returns whether a missing value in {@code column} would change a number, or skip an event. */
+    boolean needsValue(int column) {
+        return mapping.hasEvents() || mapping.isNumberColumn(inputIndexes[column]);
+    }
+
+    boolean isDateColumn(int column) {
+        return mapping.isDateColumn(inputIndexes[column]);
+    }
+
+    boolean hasEvents() {
+        return mapping.hasEvents();
+    }
+
+    long getSkippedRowCount() {
+        return skippedRowCount;
     }
 
     void setCell(int column, String text) {
@@ -54,7 +68,7 @@ final class MappedRows {
     void collectRow(long integerId, @Nullable StringId stringId) throws InvalidImportException {
         try {
             collector.beginRow(integerId, stringId);
-            mapping.mapRow(cells, allowsDecimalComma, collector);
+            skippedRowCount += mapping.mapRow(cells, allowsDecimalComma, collector) ? 0 : 1;
         } catch (IllegalArgumentException e) {
             throw new InvalidImportException(String.valueOf(e.getMessage()));
         }

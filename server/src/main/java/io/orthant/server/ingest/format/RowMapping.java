@@ -147,6 +147,21 @@ public final class RowMapping {
         return inputIndex == sumInput || valueColumns.stream().anyMatch(column -> column.inputIndex() == inputIndex);
     }
 
+    /** Returns whether the template takes the date of an input column. */
+    public boolean isDateColumn(int inputIndex) {
+        for (int index = 0; template != null && index < placeholderInputs.length; index++) {
+            if (placeholderInputs[index] == inputIndex
+                    && template.placeholders().get(index).isDate()) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    public boolean hasEvents() {
+        return template != null;
+    }
+
     /** Returns a collector in which a user's last row decides what rows overwrite. */
     RowCollector createCollector() {
         Set<Kind> overwrittenKinds = EnumSet.of(Kind.PUT, Kind.REMOVE, Kind.ASSIGN, Kind.UNASSIGN);
@@ -163,8 +178,9 @@ public final class RowMapping {
     /**
      * @param cells without padding; empty for a missing value, and null for a field that a record omits, which changes nothing
      * @param allowsDecimalComma whether the row is from a file with semicolons, as locales with a decimal comma write it
+     * @return false if the row is an event that lacks a value, and so gives no update
      */
-    public void mapRow(@Nullable String[] cells, boolean allowsDecimalComma, RowSink sink) {
+    public boolean mapRow(@Nullable String[] cells, boolean allowsDecimalComma, RowSink sink) {
         for (Column column : tagColumns) {
             String cell = cells[column.inputIndex()];
             if (cell != null) {
@@ -175,13 +191,11 @@ public final class RowMapping {
             String cell = cells[column.inputIndex()];
             if (cell != null) {
                 sink.acceptUpdate(
-                        new Target(cell.isEmpty() ? Kind.REMOVE : Kind.PUT, column.name(), ""),
-                        cell.isEmpty() ? 0 : parseNumber(column.inputIndex(), cell, allowsDecimalComma));
+                        new Target(isMissing(cell) ? Kind.REMOVE : Kind.PUT, column.name(), ""),
+                        isMissing(cell) ? 0 : parseNumber(column.inputIndex(), cell, allowsDecimalComma));
             }
         }
-        if (template != null) {
-            mapEvent(template, cells, allowsDecimalComma, sink);
-        }
+        return template == null || mapEvent(template, cells, allowsDecimalComma, sink);
     }
 
     private void mapTagCell(Column column, String cell, RowSink sink) {
@@ -211,7 +225,8 @@ public final class RowMapping {
         }
     }
 
-    private void mapEvent(TagTemplate tagTemplate, @Nullable String[] cells, boolean allowsDecimalComma, RowSink sink) {
+    private boolean mapEvent(
+            TagTemplate tagTemplate, @Nullable String[] cells, boolean allowsDecimalComma, RowSink sink) {
         for (int index = 0; index < cells.length; index++) {
             if (cells[index] == null) {
                 throw new IllegalArgumentException(
@@ -223,9 +238,10 @@ public final class RowMapping {
         StringBuilder tag = new StringBuilder(tagTemplate.literals().getFirst());
         for (int index = 0; index < placeholderInputs.length; index++) {
             String cell = Objects.requireNonNull(cells[placeholderInputs[index]]);
-            if (cell.isEmpty()) {
+            boolean isDate = tagTemplate.placeholders().get(index).isDate();
+            if (isDate ? isMissing(cell) : cell.isEmpty()) {
                 isComplete = false;
-            } else if (tagTemplate.placeholders().get(index).isDate()) {
+            } else if (isDate) {
                 tag.append(parseDate(placeholderInputs[index], cell));
             } else {
                 tag.append(CellValues.normalizeValue(cell));
@@ -233,8 +249,8 @@ public final class RowMapping {
             tag.append(tagTemplate.literals().get(index + 1));
         }
         String summand = sumInput < 0 ? null : cells[sumInput];
-        if ("".equals(summand)) {
-            return;
+        if (summand != null && isMissing(summand)) {
+            return false;
         }
         long value = summand == null ? Decimals.ONE : parseNumber(sumInput, summand, allowsDecimalComma);
         if (isComplete) {
@@ -242,17 +258,20 @@ public final class RowMapping {
                     new Target(rules.hasSums() ? Kind.INCREMENT : Kind.ADD, TagNames.normalize(tag.toString()), ""),
                     value);
         }
+        return isComplete;
     }
 
     private LocalDate parseDate(int inputIndex, String cell) {
-        LocalDate date = TagTemplate.parseDate(cell, zone);
-        if (date == null) {
-            throw createCellError(
-                    inputIndex,
-                    cell,
-                    "is not a time such as 2027-01-09 or 2027-01-09T13:30:00Z, or Unix seconds or milliseconds");
+        try {
+            return EventTimes.parseDate(cell, zone);
+        } catch (IllegalArgumentException e) {
+            throw createCellError(inputIndex, cell, String.valueOf(e.getMessage()));
         }
-        return date;
+    }
+
+    /** Where only a number or a time can be meant, more words stand for a missing one than among tags. */
+    private static boolean isMissing(String cell) {
+        return cell.isEmpty() || (!Character.isDigit(cell.charAt(0)) && CellCheck.isMissingValue(cell));
     }
 
     private long parseNumber(int inputIndex, String cell, boolean allowsDecimalComma) {

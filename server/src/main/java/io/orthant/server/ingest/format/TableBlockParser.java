@@ -38,12 +38,14 @@ final class TableBlockParser extends AbstractBaseCsvCallbackHandler<Boolean> {
     /**
      * The rows before the end of the block, or before the row at which parsing stopped.
      *
+     * @param skippedRowCount the events that lack a value
      * @param removalCounts for each ignored column, the rows that it marks as a removal
      * @param error the cause, unless the outcome is {@code END_OF_BLOCK} or {@code FULL}
      */
     record Result(
             List<ImportBatch> batches,
             long lineCount,
+            long skippedRowCount,
             long[] removalCounts,
             IdTally userIds,
             Outcome outcome,
@@ -185,7 +187,7 @@ final class TableBlockParser extends AbstractBaseCsvCallbackHandler<Boolean> {
 
     private Result createResult(long lineCount, Outcome outcome, String error) {
         if (mappedRows == null) {
-            return new Result(collector.finishBatches(), lineCount, removalCounts, userIds, outcome, error);
+            return new Result(collector.finishBatches(), lineCount, 0, removalCounts, userIds, outcome, error);
         }
         // After an invalid value the import ends, and the last row may be collected in part.
         try {
@@ -196,7 +198,7 @@ final class TableBlockParser extends AbstractBaseCsvCallbackHandler<Boolean> {
             return createResult(Math.max(0, lineCount - 1), Outcome.INVALID_VALUE, String.valueOf(e.getMessage()));
         }
         List<ImportBatch> batches = outcome == Outcome.INVALID_VALUE ? List.of() : mappedRows.getBatches();
-        return new Result(batches, lineCount, removalCounts, userIds, outcome, error);
+        return new Result(batches, lineCount, mappedRows.getSkippedRowCount(), removalCounts, userIds, outcome, error);
     }
 
     @Override
@@ -270,8 +272,11 @@ final class TableBlockParser extends AbstractBaseCsvCallbackHandler<Boolean> {
                 return;
             }
             rowError = "field " + (column + 1) + " is " + TagNames.describe(new String(buffer, start, end - start))
-                    + ", which suggests a removal, but without an op column the row would add; turn that column into"
-                    + " an op column with the values add and remove, or delete it";
+                    + ", which suggests a removal, but "
+                    + (hasEvents()
+                            ? "the row would count as an event; delete such rows or, if they do count, that column"
+                            : "without an op column the row would add; turn that column into an op column with the"
+                                    + " values add and remove, or delete it");
         } else if (usage == TableUsage.USER_DELETION
                 && rowError == null
                 && columnKinds.get(column).indicatesRetention(buffer, start, end)) {
@@ -287,7 +292,12 @@ final class TableBlockParser extends AbstractBaseCsvCallbackHandler<Boolean> {
         }
         return usage == TableUsage.USER_DELETION
                 ? columnKinds.get(column).confirmsDeletion(buffer, start, end)
-                : columnKinds.get(column).indicatesRemoval(buffer, start, end);
+                : columnKinds.get(column).indicatesRemoval(buffer, start, end)
+                        && !(hasEvents() && columnKinds.get(column).namesEvent(new String(buffer, start, end - start)));
+    }
+
+    private boolean hasEvents() {
+        return mappedRows != null && mappedRows.hasEvents();
     }
 
     @Override
@@ -365,14 +375,15 @@ final class TableBlockParser extends AbstractBaseCsvCallbackHandler<Boolean> {
     }
 
     private void readColumnTag(int column, char[] buffer, int start, int end, boolean isQuoted) {
-        // A failed formula, such as #DIV/0!, is no missing number: skipping it would give a wrong sum.
-        boolean isFailedNumber =
-                mappedRows != null && CellCheck.isFormulaError(buffer, start, end) && mappedRows.isNumberColumn(column);
-        if (!isQuoted && !isFailedNumber && CellCheck.isNullMarker(CharBuffer.wrap(buffer, start, end - start))) {
+        // A failed formula, such as #DIV/0!, is no missing value: skipping it would give a wrong sum.
+        boolean isFailedValue =
+                mappedRows != null && CellCheck.isFormulaError(buffer, start, end) && mappedRows.needsValue(column);
+        if (!isQuoted && !isFailedValue && CellCheck.isNullMarker(CharBuffer.wrap(buffer, start, end - start))) {
             return;
         }
         String plainNumber = CellValues.expandExponent(buffer, start, end);
-        if (plainNumber != null) {
+        // The digits of a time show how it was rounded.
+        if (plainNumber != null && (mappedRows == null || !mappedRows.isDateColumn(column))) {
             readColumnTag(column, plainNumber.toCharArray(), 0, plainNumber.length(), isQuoted);
             return;
         }

@@ -25,6 +25,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -89,6 +90,7 @@ public final class TableImportReader {
     /** For each ignored column, the rows that it marks as a removal. */
     private final long[] removalCounts;
 
+    private LongConsumer skippedRowListener = _ -> {};
     private boolean hasEscapedQuotes;
     private boolean isWholeInput;
     private long finishedBlockCount;
@@ -123,6 +125,11 @@ public final class TableImportReader {
         rows = new BufferedInputStream(new SequenceInputStream(new ByteArrayInputStream(sample), input));
         lineCount = layout.headerLineCount();
         skipLines(rows, lineCount);
+    }
+
+    /** {@code listener} gets the number of further events that lack a value, and so give no update. */
+    public void setSkippedRowListener(LongConsumer listener) {
+        skippedRowListener = listener;
     }
 
     TableLayout getLayout() {
@@ -240,6 +247,7 @@ public final class TableImportReader {
             rowCount += batches.get(index).submittedCount();
         }
         lineCount += result.lineCount();
+        skippedRowListener.accept(result.skippedRowCount());
         Arrays.setAll(removalCounts, column -> removalCounts[column] + result.removalCounts()[column]);
         openRow = new byte[0];
         if (result.outcome() == Outcome.END_OF_BLOCK) {
@@ -318,12 +326,18 @@ public final class TableImportReader {
             hasZeroFraction = character == '0' && (hasZeroFraction || previous == '.');
             previous = character;
         }
-        // One character spares most values the decoding.
-        if (utf8.length < 2 || (!hasZeroFraction && !CellCheck.canStartNullMarker((char) utf8[0]))) {
+        // Two characters spare most values the decoding.
+        if (utf8.length < 2
+                || !(hasZeroFraction
+                        || CellCheck.canStartNullMarker((char) utf8[0])
+                        || CellCheck.mayStandForNoId((char) utf8[0], (char) previous))) {
             return false;
         }
         String value = new String(utf8, UTF_8);
-        return CellCheck.isNullMarker(value) || CellCheck.isWholeDecimal(value);
+        return CellCheck.isNullMarker(value)
+                || CellCheck.isMissingValue(value)
+                || CellCheck.isWrappedId(value)
+                || CellCheck.isWholeDecimal(value);
     }
 
     /** Returns {@code utf8} without the byte order marks that a node removes from the start of a string ID only if it has no quotes. */

@@ -353,7 +353,7 @@ class TableRulesTest {
     @MethodSource("listGeneratorNames")
     void refusesAnOutlierInAnyLineUnlessItIsAllowed(String generatorName) throws IOException {
         for (int idCount : List.of(12, 3000)) {
-            for (String outlier : List.of("Total", "undefined", "s3://bucket/part-0.gz", "5b1e7c20-0d")) {
+            for (String outlier : List.of("Total", "anonymous", "s3://bucket/part-0.gz", "5b1e7c20-0d")) {
                 List<String> lines = new ArrayList<>(generateIds(generatorName, idCount));
                 int index = outlier.length() % 2 == 0 ? idCount / 2 : idCount;
                 lines.add(index, outlier);
