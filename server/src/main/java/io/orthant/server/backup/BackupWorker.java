@@ -6,6 +6,7 @@ import io.orthant.bitmap.storage.UnreadableTagException;
 import io.orthant.client.ErrorCode;
 import io.orthant.client.OrthantException;
 import io.orthant.client.api.IdType;
+import io.orthant.client.api.StreamSegment;
 import io.orthant.server.backup.BackupMessages.LocateTask;
 import io.orthant.server.backup.BackupMessages.RestoreTask;
 import io.orthant.server.backup.BackupMessages.State;
@@ -316,10 +317,11 @@ final class BackupWorker {
             regions.announceRegions(admin);
         }
         Manifest.Origin origin = task.origin();
+        List<StreamSegment> positions = RangeFile.readPositions(directory, file);
         LaterErasures erasures = origin == null
                 ? LaterErasures.NONE
                 : new LaterErasures(
-                        provideErasureFiles(task.epoch(), origin), origin, file.toInterval(), file.erasureSequence());
+                        provideErasureFiles(task.epoch(), origin), origin, file.toInterval(), file.erasureSequence(), positions);
         RangeLoader loader = new RangeLoader(erasures, step -> applyStep(step, task.epoch(), execution));
         RangeFile.Header header = RangeFile.readFile(
                 directory,
@@ -332,6 +334,9 @@ final class BackupWorker {
                     loader.loadBatch(batch);
                 },
                 execution::checkNotAbandoned);
+        if (!header.positions().equals(positions)) {
+            throw new IOException("file " + file.name() + " is damaged: two reads gave different positions");
+        }
         return file.withCounts(loader.finishFile(header, file.toInterval()));
     }
 

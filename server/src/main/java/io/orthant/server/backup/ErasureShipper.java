@@ -3,6 +3,7 @@ package io.orthant.server.backup;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.Gauge;
 import io.orthant.server.placement.cluster.ClusterView;
+import io.orthant.server.placement.cluster.Release;
 import io.orthant.server.replica.erasures.Erasure;
 import io.orthant.server.replica.erasures.ErasureLog;
 import io.orthant.server.replica.range.LocalReplica;
@@ -81,7 +82,25 @@ public final class ErasureShipper {
         return startNanos == null ? 0 : (loop.getNanoTime() - startNanos) / 1e9;
     }
 
+    private void enableSources() {
+        if (view.getFeatureVersion() < Release.SECOND_FEATURE_VERSION) {
+            return;
+        }
+        for (LocalReplica replica : replicas.getReplicas()) {
+            ErasureLog log = getLedLog(replica);
+            if (log.getDataSetId() != ErasureLog.NO_DATA_SET && !log.recordsSources() && replica.getView().attributes().fence().isOpen()) {
+                Operation operation = new Operation.ChangeErasures(ErasureLog.Step.RECORD_SOURCES, 0);
+                replica.proposeWrite(new Write(replica.getView().descriptor().interval(), "", 0, operation), (_, _) -> {});
+            }
+        }
+    }
+
+    private static ErasureLog getLedLog(LocalReplica replica) {
+        return replica.isLeader() ? replica.getView().attributes().erasures() : ErasureLog.EMPTY;
+    }
+
     private void shipErasures() {
+        enableSources();
         List<Shipment> shipments = isWriting ? List.of() : listShipments();
         if (shipments.isEmpty()) {
             delayStartNanos = isWriting ? delayStartNanos : null;
@@ -109,7 +128,7 @@ public final class ErasureShipper {
     private List<Shipment> listShipments() {
         List<Shipment> shipments = new ArrayList<>();
         for (LocalReplica replica : replicas.getReplicas()) {
-            ErasureLog log = replica.isLeader() ? replica.getView().attributes().erasures() : ErasureLog.EMPTY;
+            ErasureLog log = getLedLog(replica);
             if (!log.listPending().isEmpty()) {
                 ErasureFile.Part part =
                         new ErasureFile.Part(replica.getView().descriptor().interval(), log.listPending());

@@ -6,6 +6,7 @@ import io.orthant.bitmap.ids.IdSets;
 import io.orthant.bitmap.ids.UpdateBatch;
 import io.orthant.client.api.StreamSegment;
 import io.orthant.server.replica.erasures.Erasure;
+import io.orthant.server.replica.erasures.ErasureSource;
 import io.orthant.server.replica.erasures.ReplayFence;
 import io.orthant.server.replica.erasures.UserDigests;
 import java.util.ArrayList;
@@ -14,18 +15,21 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The erasures that are later than one file of a backup, and what they change in its restore.
  *
  * <p>Within the cluster of the backup, the sequences decide exactly which are later. Another cluster of the data set, which was restored
- * or recovered, has sequences of its own, so its erasures count as later if they were written after the backup began.
+ * or recovered, has sequences of its own, so its erasures count as later if they were written after the backup began. In both cases,
+ * {@link ReplayedErasures} are not later.
  */
 public final class LaterErasures {
     public static final LaterErasures NONE =
-            new LaterErasures(List.of(), new Manifest.Origin(0, 0, 0), IdInterval.ALL, 0);
+            new LaterErasures(List.of(), new Manifest.Origin(0, 0, 0), IdInterval.ALL, 0, List.of());
 
     /** 4 MiB of offsets. Above it, consecutive erasures share the highest of their offsets, which can omit records between them. */
     private static final int MAX_FENCE_OFFSET_COUNT = 1 << 19;
@@ -34,27 +38,46 @@ public final class LaterErasures {
     private static final int MAX_SUPPRESSION_SIZE = 4096;
 
     /** @param offsets those of all streams */
-    private record Entry(long clusterId, Erasure erasure, IdSet digests, Map<String, Long> offsets) {}
+    private record Entry(long clusterId, long sequence, Erasure.Kind kind, IdSet ids, IdSet digests, Map<String, Long> offsets) {}
+
+    /** An erasure that was recorded after the backup, maybe by a replay. */
+    private record Candidate(long clusterId, Erasure whole, @Nullable ErasureSource source, Map<String, Long> offsets) {
+        Entry createEntry(IdInterval interval, ReplayedErasures replayed) {
+            Erasure erasure = whole.clipTo(interval);
+            IdSet ids = source == null ? erasure.getIds() : replayed.omitIncludedUsers(erasure, source);
+            IdSet digests = erasure.kind() == Erasure.Kind.SUPPRESS ? UserDigests.computeDigests(ids) : ids;
+            return new Entry(clusterId, erasure.sequence(), erasure.kind(), ids, digests, offsets);
+        }
+    }
 
     private final List<Entry> entries = new ArrayList<>();
     private final UserDigests erasedUsers;
     private final UserDigests unsuppressedUsers;
 
-    /** @param lastSequence that of the version in the backup's file of {@code interval} */
-    public LaterErasures(List<ErasureFile> files, Manifest.Origin origin, IdInterval interval, long lastSequence) {
+    /**
+     * @param lastSequence that of the version in the backup's file of {@code interval}
+     * @param positions those of that version's streams
+     */
+    public LaterErasures(
+            List<ErasureFile> files, Manifest.Origin origin, IdInterval interval, long lastSequence, List<StreamSegment> positions) {
+        ReplayedErasures replayed = new ReplayedErasures(positions);
+        List<Candidate> candidates = new ArrayList<>();
         Map<Long, Long> firstMillisByClusterId = new HashMap<>();
         for (ErasureFile file : files) {
             long includedSequence = findIncludedSequence(file, origin, lastSequence);
             if (includedSequence < Long.MAX_VALUE) {
                 firstMillisByClusterId.merge(file.clusterId(), file.writtenAtMillis(), Math::min);
-                file.parts().stream()
-                        .filter(part -> part.interval().overlaps(interval))
-                        .forEach(part -> addPart(file.clusterId(), part, interval, includedSequence));
+            }
+            for (ErasureFile.Part part : file.parts()) {
+                if (part.interval().overlaps(interval)) {
+                    candidates.addAll(readPart(file.clusterId(), part, includedSequence, replayed));
+                }
             }
         }
+        candidates.forEach(candidate -> entries.add(candidate.createEntry(interval, replayed)));
         entries.sort(Comparator.<Entry>comparingLong(entry -> firstMillisByClusterId.getOrDefault(entry.clusterId, 0L))
                 .thenComparingLong(Entry::clusterId)
-                .thenComparingLong(entry -> entry.erasure.sequence()));
+                .thenComparingLong(Entry::sequence));
         erasedUsers = indexUsers(entries);
         unsuppressedUsers = indexUsers(selectKind(entries, Erasure.Kind.UNSUPPRESS));
     }
@@ -102,7 +125,7 @@ public final class LaterErasures {
         TreeSet<String> replayedStreams = new TreeSet<>();
         List<Entry> fenced = new ArrayList<>();
         for (Entry entry : entries) {
-            List<String> streams = entry.offsets.keySet().stream()
+            List<String> streams = entry.offsets.keySet().stream().filter(ErasureSource::isStream)
                     .filter(stream -> entry.offsets.getOrDefault(stream, 0L) > restoredOffsets.getOrDefault(stream, 0L))
                     .toList();
             if (!streams.isEmpty() && !entry.digests.isEmpty()) {
@@ -130,20 +153,25 @@ public final class LaterErasures {
         return file.writtenAtMillis() < origin.startedAtMillis() ? Long.MAX_VALUE : 0;
     }
 
-    private void addPart(long clusterId, ErasureFile.Part part, IdInterval interval, long lastSequence) {
-        Map<String, Long> offsets = Map.of();
-        for (Erasure whole : part.erasures()) {
-            if (!whole.changedOffsets().isEmpty()) {
+    /** Returns the erasures after {@code lastSequence}, and gives all that have a source to {@code replayed}. */
+    private static List<Candidate> readPart(
+            long clusterId, ErasureFile.Part part, long lastSequence, ReplayedErasures replayed) {
+        List<Candidate> candidates = new ArrayList<>();
+        SortedMap<String, Long> offsets = new TreeMap<>();
+        for (Erasure erasure : part.erasures()) {
+            if (!erasure.changedOffsets().isEmpty()) {
                 offsets = new TreeMap<>(offsets);
-                offsets.putAll(whole.changedOffsets());
+                offsets.putAll(erasure.changedOffsets());
             }
-            if (whole.sequence() > lastSequence) {
-                Erasure erasure = whole.clipTo(interval);
-                IdSet ids = erasure.getIds();
-                IdSet digests = erasure.kind() == Erasure.Kind.SUPPRESS ? UserDigests.computeDigests(ids) : ids;
-                entries.add(new Entry(clusterId, erasure, digests, offsets));
+            ErasureSource source = ErasureSource.findSource(offsets);
+            if (source != null) {
+                replayed.addErasure(erasure, source);
+            }
+            if (erasure.sequence() > lastSequence) {
+                candidates.add(new Candidate(clusterId, erasure, source, offsets));
             }
         }
+        return candidates;
     }
 
     /** Returns the users who are suppressed after {@code ordered}, if none was before. */
@@ -151,7 +179,7 @@ public final class LaterErasures {
         List<Entry> ends = selectKind(ordered, Erasure.Kind.UNSUPPRESS);
         if (ends.isEmpty() || ordered.size() == 1) {
             return UserDigests.uniteSets(selectKind(ordered, Erasure.Kind.SUPPRESS).stream()
-                    .map(entry -> entry.erasure.getIds())
+                    .map(Entry::ids)
                     .toList());
         }
         List<Entry> secondHalf = ordered.subList(ordered.size() / 2, ordered.size());
@@ -173,7 +201,7 @@ public final class LaterErasures {
     }
 
     private static List<Entry> selectKind(List<Entry> candidates, Erasure.Kind kind) {
-        return candidates.stream().filter(entry -> entry.erasure.kind() == kind).toList();
+        return candidates.stream().filter(entry -> entry.kind == kind).toList();
     }
 
     private static UserDigests indexUsers(List<Entry> members) {

@@ -181,6 +181,15 @@ public final class RangeFile {
         }
     }
 
+    /** Reads only the beginning of a file, so no checksum covers the result. */
+    static List<StreamSegment> readPositions(BackupDirectory directory, FileEntry entry) throws IOException {
+        try (DataInputStream input = new DataInputStream(directory.openFile(entry.name()))) {
+            return input.readLong() - MAGIC_BASE < 2
+                    ? List.of()
+                    : StreamTable.decodeSegments(input.readNBytes(input.readInt()));
+        }
+    }
+
     private static void decodeBlock(byte[] block, RangeDecoder decoder) throws IOException {
         if (block.length < BLOCK_HEADER_BYTES || block[0] < 0 || block[0] >= BlockType.values().length) {
             throw new IllegalArgumentException("a block has no valid type");

@@ -128,7 +128,7 @@ class ErasureArchiveTest {
                 .append(UpdateBatch.Kind.ADD, "a", userIds)
                 .build();
         UpdateBatch.Cursor update = new LaterErasures(
-                        files, createManifest(1, 7).origin(), IdInterval.ALL, 7)
+                        files, createManifest(1, 7).origin(), IdInterval.ALL, 7, List.of())
                 .filterBatch(batch)
                 .openCursor();
         assertThat(update.next()).isTrue();

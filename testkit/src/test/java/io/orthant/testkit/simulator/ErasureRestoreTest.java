@@ -23,6 +23,12 @@ class ErasureRestoreTest {
         new ErasureRun(seed, seed % 2 == 0 ? IdType.STRING : IdType.INTEGER).runAndCheck();
     }
 
+    @ParameterizedTest
+    @MethodSource("listSeeds")
+    void replaysDoNotChangeWhatLaterRestoresYield(long seed) {
+        new ErasureRun(seed, seed % 2 == 0 ? IdType.STRING : IdType.INTEGER).runAndCheckRepeatedRestores();
+    }
+
     /** Each deletion fills the pending erasures of its range, so the next one waits for the location or for the gap. */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})

@@ -80,7 +80,8 @@ final class ErasureRun {
         startCluster();
     }
 
-    void runAndCheck() {
+    /** Returns the backups that the original cluster has written before its end. */
+    private List<Backup> runOriginalCluster() {
         List<Backup> backups = new ArrayList<>();
         for (int step = 0; step < STEP_COUNT; step++) {
             appendRecord(random.nextInt(logs.size()));
@@ -98,6 +99,28 @@ final class ErasureRun {
         }
         finishConsumers();
         awaitShipping();
+        return backups;
+    }
+
+    /** Each replay records the deletions of the first stream again, with other batches and offsets. */
+    void runAndCheckRepeatedRestores() {
+        var _ = createBackup();
+        waitUntilSourcesAreRecorded();
+        List<Backup> backups = runOriginalCluster();
+        backups.add(createBackup());
+        Set<String> expected = listPairs(backups.getLast());
+
+        for (Backup backup : List.of(backups.getFirst(), backups.get(random.nextInt(backups.size())), backups.getLast())) {
+            restoreBackup(backup);
+            waitUntilSourcesAreRecorded();
+            finishConsumers();
+            assertThat(listPairs(createBackup())).isEqualTo(expected);
+            awaitShipping();
+        }
+    }
+
+    void runAndCheck() {
+        List<Backup> backups = runOriginalCluster();
         Set<String> expected = listPairs(createBackup());
 
         restoreBackup(backups.get(random.nextInt(backups.size())));
@@ -181,7 +204,7 @@ final class ErasureRun {
             for (BackupFile file : backup.files) {
                 long lastSequence = file.header.erasures().getLastSequence();
                 RangeLoader loader = new RangeLoader(
-                        new LaterErasures(archive, backup.origin, file.interval, lastSequence), steps::add);
+                        new LaterErasures(archive, backup.origin, file.interval, lastSequence, file.header.positions()), steps::add);
                 for (UpdateBatch batch : file.batches) {
                     loader.loadBatch(batch);
                 }
@@ -383,6 +406,11 @@ final class ErasureRun {
                 consumer.pollResponses();
             }
         }
+    }
+
+    /** The system range has no data set. */
+    private void waitUntilSourcesAreRecorded() {
+        waitUntilEachLog(log -> log.recordsSources() || log.getDataSetId() == ErasureLog.NO_DATA_SET);
     }
 
     private void waitUntilEachLog(Predicate<ErasureLog> condition) {

@@ -6,9 +6,11 @@ import io.orthant.bitmap.ids.IdSets;
 import io.orthant.bitmap.ids.UpdateBatch;
 import io.orthant.bitmap.storage.RangeStore;
 import io.orthant.bitmap.storage.SuppressionList;
+import io.orthant.client.api.StreamChange;
 import io.orthant.client.api.StreamSegment;
 import io.orthant.server.codec.RecordCodec;
 import io.orthant.server.replica.streams.IncrementRecords;
+import io.orthant.server.replica.streams.PositionMap;
 import io.orthant.server.replica.streams.StreamTable;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -16,7 +18,9 @@ import java.util.Arrays;
 import java.util.Base64;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -30,7 +34,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ErasureLog {
     public static final long NO_DATA_SET = 0;
-    public static final ErasureLog EMPTY = new ErasureLog(NO_DATA_SET, 0, List.of(), Map.of(), 0, ReplayFilter.EMPTY);
+    public static final ErasureLog EMPTY = new ErasureLog(NO_DATA_SET, 0, List.of(), Map.of(), 0, ReplayFilter.EMPTY, false);
 
     /** About 100,000 string IDs. Every checkpoint logs the pending erasures whole. */
     private static final long FULL_BYTES = 2 << 20;
@@ -38,7 +42,7 @@ public final class ErasureLog {
     /** A stream that nobody reads again would keep the digests of erased users for good. */
     private static final long FENCE_LIFETIME_MILLIS = TimeUnit.DAYS.toMillis(30);
 
-    private static final RecordCodec CODEC = new RecordCodec(List.of(Stored.class));
+    private static final RecordCodec CODEC = new RecordCodec(List.of(Stored.class, StoredWithSources.class));
 
     /** The change that an {@code Operation.ChangeErasures} makes with its value. */
     public enum Step {
@@ -49,11 +53,16 @@ public final class ErasureLog {
         /** The backup location has the erasures up to that sequence. */
         CONFIRM,
         /** The erasures up to that sequence become a gap. */
-        DISCARD
+        DISCARD,
+        /** From now on an erasure has its users' own offsets, and its {@link ErasureSource}. It needs the second feature version. */
+        RECORD_SOURCES
     }
 
     /** The encoding in images and backups. */
     record Stored(long dataSetId, long lastSequence, List<Erasure> pending, List<ReplayFence> fences) {}
+
+    /** The encoding in images after {@link Step#RECORD_SOURCES}. */
+    record StoredWithSources(Stored log) {}
 
     private final long dataSetId;
     private final long lastSequence;
@@ -64,6 +73,7 @@ public final class ErasureLog {
 
     private final long pendingBytes;
     private final ReplayFilter filter;
+    private final boolean recordsSources;
 
     private ErasureLog(
             long dataSetId,
@@ -71,19 +81,21 @@ public final class ErasureLog {
             List<Erasure> pending,
             Map<String, Long> lastOffsets,
             long pendingBytes,
-            ReplayFilter filter) {
+            ReplayFilter filter, boolean recordsSources) {
         this.dataSetId = dataSetId;
         this.lastSequence = lastSequence;
         this.pending = pending;
         this.lastOffsets = lastOffsets;
         this.pendingBytes = pendingBytes;
         this.filter = filter;
+        this.recordsSources = recordsSources;
     }
 
     public static ErasureLog decode(byte[] bytes) {
-        Stored stored = (Stored) CODEC.decode(ByteBuffer.wrap(bytes));
+        Record decoded = CODEC.decode(ByteBuffer.wrap(bytes));
+        Stored stored = decoded instanceof StoredWithSources(Stored log) ? log : (Stored) decoded;
         ReplayFilter filter = ReplayFilter.EMPTY.withFences(stored.fences, IdInterval.ALL);
-        return new ErasureLog(stored.dataSetId, stored.lastSequence, List.of(), Map.of(), 0, filter)
+        return new ErasureLog(stored.dataSetId, stored.lastSequence, List.of(), Map.of(), 0, filter, decoded instanceof StoredWithSources)
                 .withPending(stored.pending);
     }
 
@@ -93,12 +105,13 @@ public final class ErasureLog {
     }
 
     public byte[] encode() {
-        return CODEC.encode(new Stored(dataSetId, lastSequence, pending, filter.listFences()));
+        Stored stored = new Stored(dataSetId, lastSequence, pending, filter.listFences());
+        return CODEC.encode(recordsSources ? new StoredWithSources(stored) : stored);
     }
 
     /** Returns the empty text for a range that has never recorded an erasure. */
     public String toText() {
-        return dataSetId == NO_DATA_SET && lastSequence == 0 && filter.isEmpty()
+        return dataSetId == NO_DATA_SET && lastSequence == 0 && filter.isEmpty() && !recordsSources
                 ? ""
                 : Base64.getEncoder().encodeToString(encode());
     }
@@ -125,6 +138,10 @@ public final class ErasureLog {
 
     public long getLastSequence() {
         return lastSequence;
+    }
+
+    public boolean recordsSources() {
+        return recordsSources;
     }
 
     /** The first one has the offsets of all streams. */
@@ -174,11 +191,11 @@ public final class ErasureLog {
     }
 
     private ErasureLog withFilter(ReplayFilter newFilter) {
-        return new ErasureLog(dataSetId, lastSequence, pending, lastOffsets, pendingBytes, newFilter);
+        return new ErasureLog(dataSetId, lastSequence, pending, lastOffsets, pendingBytes, newFilter, recordsSources);
     }
 
     private ErasureLog withDataSetId(long newId) {
-        return new ErasureLog(newId, lastSequence, pending, lastOffsets, pendingBytes, filter);
+        return new ErasureLog(newId, lastSequence, pending, lastOffsets, pendingBytes, filter, recordsSources);
     }
 
     /** Returns the part of one half of a split. */
@@ -191,13 +208,14 @@ public final class ErasureLog {
 
     /** Returns what a backup holds: the last sequence and the fences. */
     public ErasureLog withoutPending() {
-        return withPending(List.of());
+        return new ErasureLog(dataSetId, lastSequence, List.of(), Map.of(), 0, filter, false);
     }
 
     public ErasureLog applyStep(Step step, long value) {
         return switch (step) {
             case READ_DATA_SET -> this;
             case SET_DATA_SET -> withDataSetId(value);
+            case RECORD_SOURCES -> new ErasureLog(dataSetId, lastSequence, pending, lastOffsets, pendingBytes, filter, true);
             case CONFIRM -> withPending(listPendingAfter(value));
             case DISCARD -> {
                 List<Erasure> remaining = listPendingAfter(value);
@@ -209,18 +227,33 @@ public final class ErasureLog {
         };
     }
 
-    /** Records the erasures of a batch that is about to be applied to {@code store}, whose streams have not advanced yet. */
-    public ErasureLog withBatch(UpdateBatch batch, RangeStore store, StreamTable streams) {
+    /**
+     * Records the erasures of a batch that is about to be applied to {@code store}, whose streams have not advanced yet.
+     *
+     * @param advance null unless the batch comes from a stream
+     */
+    public ErasureLog withBatch(UpdateBatch batch, RangeStore store, StreamTable streams, @Nullable StreamChange advance) {
         if (dataSetId == NO_DATA_SET || !hasErasure(batch)) {
             return this;
         }
         Map<String, Long> offsets = new TreeMap<>();
+        // The streams whose position differs between the range's users, and the IDs at which one changes.
+        Map<String, PositionMap> unevenPositions = new TreeMap<>();
+        NavigableSet<Long> bounds = new TreeSet<>(List.of(0L));
         for (StreamSegment segment : streams.listSegments("", IdInterval.ALL)) {
-            if (!IncrementRecords.isRecord(segment.stream())) {
-                offsets.merge(segment.stream(), segment.position().offset(), Math::max);
+            if (IncrementRecords.isRecord(segment.stream())) {
+                continue;
+            }
+            offsets.merge(segment.stream(), segment.position().offset(), Math::max);
+            if (recordsSources && !IdInterval.ofHalfOpen(segment.fromId(), segment.toId()).contains(store.getVersion().getInterval())) {
+                unevenPositions.computeIfAbsent(segment.stream(), streams::getPositions);
             }
         }
-        // A stream that was deleted since counts as unread.
+        unevenPositions.values().forEach(positions -> positions.steps().forEach(step -> bounds.add(step.fromId())));
+        if (recordsSources && advance != null) {
+            offsets.putAll(ErasureSource.encodeAdvance(advance));
+        }
+        // A stream that was deleted since counts as unread, and the source of an earlier erasure as absent.
         lastOffsets.keySet().forEach(stream -> offsets.putIfAbsent(stream, 0L));
         Map<String, Long> changedOffsets = new TreeMap<>(offsets);
         changedOffsets.entrySet().removeAll(lastOffsets.entrySet());
@@ -228,13 +261,23 @@ public final class ErasureLog {
         long sequence = lastSequence;
         long byteCount = pendingBytes;
         for (UpdateBatch.Cursor update = batch.openCursor(); update.next(); ) {
-            if (isErasure(update.getKind())) {
-                combined.add(createErasure(++sequence, update, store, changedOffsets));
+            if (!isErasure(update.getKind())) {
+                continue;
+            }
+            for (Map.Entry<Long, IdSet> part :
+                    UserDigests.splitSet(IdSets.collect(update.getIds()), bounds).entrySet()) {
+                for (Map.Entry<String, PositionMap> stream : unevenPositions.entrySet()) {
+                    Long offset = stream.getValue().getPosition(part.getKey()).offset();
+                    if (!offset.equals(offsets.put(stream.getKey(), offset))) {
+                        changedOffsets.put(stream.getKey(), offset);
+                    }
+                }
+                combined.add(createErasure(++sequence, update.getKind(), part.getValue(), store, changedOffsets));
                 byteCount += combined.getLast().estimateBytes();
-                changedOffsets = Map.of();
+                changedOffsets = new TreeMap<>();
             }
         }
-        return new ErasureLog(dataSetId, sequence, combined, offsets, byteCount, filter);
+        return new ErasureLog(dataSetId, sequence, combined, offsets, byteCount, filter, recordsSources);
     }
 
     public static boolean hasErasure(UpdateBatch batch) {
@@ -251,9 +294,8 @@ public final class ErasureLog {
     }
 
     private static Erasure createErasure(
-            long sequence, UpdateBatch.Cursor update, RangeStore store, Map<String, Long> offsets) {
-        IdSet userIds = IdSets.collect(update.getIds());
-        return switch (update.getKind()) {
+            long sequence, UpdateBatch.Kind kind, IdSet userIds, RangeStore store, Map<String, Long> offsets) {
+        return switch (kind) {
             case SUPPRESS_USERS -> new Erasure(sequence, Erasure.Kind.SUPPRESS, userIds.toBytes(), offsets);
             case UNSUPPRESS_USERS -> {
                 IdSet digests = UserDigests.computeDigests(SuppressionList.selectUsers(store.getVersion(), userIds));
@@ -289,6 +331,6 @@ public final class ErasureLog {
         Map<String, Long> offsets = new TreeMap<>();
         erasures.forEach(erasure -> offsets.putAll(erasure.changedOffsets()));
         long byteCount = erasures.stream().mapToLong(Erasure::estimateBytes).sum();
-        return new ErasureLog(dataSetId, lastSequence, erasures, offsets, byteCount, filter);
+        return new ErasureLog(dataSetId, lastSequence, erasures, offsets, byteCount, filter, recordsSources);
     }
 }

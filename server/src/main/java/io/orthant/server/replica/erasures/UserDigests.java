@@ -10,7 +10,14 @@ import io.orthant.server.codec.Checksums;
 import java.security.MessageDigest;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.Objects;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.LongFunction;
 import java.util.function.Predicate;
 
 /**
@@ -50,6 +57,29 @@ public final class UserDigests {
             }
         }
         return result.build();
+    }
+
+    /** Cuts {@code ids} at {@code bounds}, which must include 0, and returns the parts by their lower bound. Only an empty set has an empty part. */
+    public static SortedMap<Long, IdSet> splitSet(IdSet ids, NavigableSet<Long> bounds) {
+        if (bounds.size() == 1 || ids.isEmpty()) {
+            return new TreeMap<>(Map.of(0L, ids));
+        }
+        Map<Long, IdSet.Builder> builders = new HashMap<>();
+        LongFunction<IdSet.Builder> provideBuilder = userId ->
+                builders.computeIfAbsent(Objects.requireNonNull(bounds.floor(userId)), _ -> new IdSet.Builder());
+        for (IdSet.Cursor chunk = ids.openCursor(); chunk.next(); ) {
+            long baseId = chunk.getBaseId();
+            if (Objects.equals(bounds.floor(baseId), bounds.floor(baseId + (IdSet.CHUNK_SIZE - 1)))) {
+                provideBuilder.apply(baseId).addChunk(chunk);
+            } else if (chunk.hasStrings()) {
+                chunk.readStrings().forEach(userId -> provideBuilder.apply(userId.getPosition()).add(userId));
+            } else {
+                chunk.forEachId(userId -> provideBuilder.apply(userId).add(userId));
+            }
+        }
+        SortedMap<Long, IdSet> parts = new TreeMap<>();
+        builders.forEach((bound, builder) -> parts.put(bound, builder.build()));
+        return parts;
     }
 
     /** Unites halves, so that each ID is copied a logarithmic number of times. */

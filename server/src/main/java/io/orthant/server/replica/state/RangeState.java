@@ -413,7 +413,7 @@ public final class RangeState {
                 byte[] segments = StreamTable.encodeSegments(streams.listResults(ingest.changes(), interval));
                 return new Result.Completed(Outcome.DONE, 0, new IngestReply(segments, new byte[0], true).encode());
             }
-            count = isNew ? applyOperation(new Operation.Update(updates.getBytes())) : 0;
+            count = isNew ? applyBatch(UpdateBatch.wrap(updates.getBytes()), advance) : 0;
             overflows = collectOverflows(
                     formatOverflowSource(advance), advance.position().offset(), batch, isNew);
             if (isNew && overflows != null) {
@@ -470,10 +470,7 @@ public final class RangeState {
     private long applyOperation(Operation operation) {
         switch (operation) {
             case Operation.Update(byte[] bytes) -> {
-                UpdateBatch batch = UpdateBatch.wrap(bytes);
-                writeSampler.recordBatch(batch);
-                erasures = erasures.withBatch(batch, store, streams);
-                return stager.applyUpdates(batch);
+                return applyBatch(UpdateBatch.wrap(bytes), null);
             }
             case Operation.ChangeTags(TagStep.StageMembers members) -> {
                 return stager.stageMembers(members);
@@ -497,6 +494,13 @@ public final class RangeState {
             }
         }
         return 0;
+    }
+
+    /** @param advance null unless {@code batch} comes from a stream */
+    private long applyBatch(UpdateBatch batch, @Nullable StreamChange advance) {
+        writeSampler.recordBatch(batch);
+        erasures = erasures.withBatch(batch, store, streams, advance);
+        return stager.applyUpdates(batch);
     }
 
     private Result applyRestoreStep(long epoch, RestoreStep step, boolean hasFormat3) {
