@@ -96,6 +96,7 @@ public final class BackupCoordinator {
     private final SettingsBackup settings;
     private final ErasureShipper shipper;
     private final BackupScheduler scheduler;
+    private final DataSetKey dataSetKey;
     private final ClaimProtocol claims;
     private final Counter failureCounter;
 
@@ -123,7 +124,8 @@ public final class BackupCoordinator {
         shipper = new ErasureShipper(
                 environment, replicas, view, storage == null ? null : new ErasureWriter(storage)::writeFile);
         scheduler = new BackupScheduler(environment, replicas, view, storage, this::createBackup, this::verifyBackup);
-        claims = new ClaimProtocol(environment.loop(), replicas, view, storage);
+        dataSetKey = new DataSetKey(view, admin);
+        claims = new ClaimProtocol(environment.loop(), replicas, view, dataSetKey, storage);
         failureCounter = Counter.builder("orthant.backup.failures")
                 .description("Backups that this node has begun and not completed")
                 .register(environment.metrics());
@@ -141,6 +143,11 @@ public final class BackupCoordinator {
         shipper.start();
         scheduler.start();
         claims.start();
+    }
+
+    /** See {@link ErasureShipper#flushErasures}. Only the event loop may call it. */
+    public CompletableFuture<?> flushErasures() {
+        return shipper.flushErasures();
     }
 
     /** Interrupts this node's tasks, and returns once none reads a replica. The event loop must have stopped. */
@@ -175,6 +182,9 @@ public final class BackupCoordinator {
                     }
                 }
                 checkDirectoryIsShared(name, files.getFirst());
+                if (!openArchive(origin.dataSetId()).exists()) {
+                    recordBackup(origin);
+                }
                 directory.writeManifest(manifest);
                 scheduler.recordSuccess(origin.startedAtMillis());
                 return manifest.createSummary(name);
@@ -229,7 +239,7 @@ public final class BackupCoordinator {
         BackupDirectory directory = new BackupDirectory(storage, name);
         return translateFailures(name, ErrorCode.INVALID_REQUEST, () -> {
             Manifest manifest = directory.readManifest();
-            verifyErasures(manifest, false);
+            var _ = verifyErasures(manifest, false);
             return verifyFiles(name, manifest, new HashSet<>());
         });
     }
@@ -268,15 +278,21 @@ public final class BackupCoordinator {
 
     /** Makes every range record its erasures from before its version is pinned. */
     private Manifest.Origin startErasureRecord(long startMillis) throws IOException {
-        long dataSetId = chooseDataSetId(
-                writes.changeErasures(ErasureLog.Step.READ_DATA_SET, 0, STEP_TIMEOUT)
-                        .join(),
-                view);
-        writes.changeErasures(ErasureLog.Step.SET_DATA_SET, dataSetId, STEP_TIMEOUT)
-                .join();
-        new ErasureArchive(BackupDirectory.requireStorage(storage), dataSetId).startRecord(startMillis);
-        var _ = claims.updateClaims(dataSetId);
-        return new Manifest.Origin(dataSetId, view.getClusterId(), startMillis);
+        long storedId = DataSetKey.resolveDataSetId(view, 
+                writes.changeErasures(ErasureLog.Step.READ_DATA_SET, 0, STEP_TIMEOUT).join());
+        Manifest.Origin origin = new Manifest.Origin(chooseDataSetId(storedId, view), view.getClusterId(), startMillis);
+        // An empty mount point must not receive erasures, so a new location gets them only once the other nodes see it.
+        if (storedId == ErasureLog.NO_DATA_SET || openArchive(storedId).exists()) {
+            recordBackup(origin);
+        }
+        writes.changeErasures(ErasureLog.Step.SET_DATA_SET, origin.dataSetId(), STEP_TIMEOUT).join();
+        return origin;
+    }
+
+    private void recordBackup(Manifest.Origin origin) throws IOException {
+        openArchive(origin.dataSetId()).startRecord(origin.startedAtMillis());
+        var _ = claims.updateClaims(origin.dataSetId());
+        dataSetKey.storeDataSetId(origin.dataSetId());
     }
 
     /** The first call sets {@code version}. A range that is pinned again after a failure must still have those tags. */
@@ -345,11 +361,13 @@ public final class BackupCoordinator {
         }
     }
 
-    private void verifyErasures(Manifest manifest, boolean allowsGaps) throws IOException {
-        new ErasureArchive(
-                        BackupDirectory.requireStorage(storage),
-                        manifest.origin().dataSetId())
-                .verifyFiles(manifest, allowsGaps);
+    /** Returns the number of erasure files since the backup. */
+    private int verifyErasures(Manifest manifest, boolean allowsGaps) throws IOException {
+        return openArchive(manifest.origin().dataSetId()).readChain(manifest, allowsGaps).countLaterFiles();
+    }
+
+    private ErasureArchive openArchive(long dataSetId) {
+        return new ErasureArchive(BackupDirectory.requireStorage(storage), dataSetId);
     }
 
     private BackupSummary verifyFiles(String name, Manifest manifest, Set<String> failedNodeIds) throws IOException {
@@ -454,6 +472,7 @@ public final class BackupCoordinator {
         private final Manifest manifest;
         private final RestoreOptions options;
         private volatile @Nullable ContentCounts loadedCounts;
+        private volatile int erasureFileCount;
 
         /** Shared by verification and loading, so that a hung mount costs a restore only one timeout. */
         private final Set<String> failedNodeIds = new HashSet<>();
@@ -473,7 +492,7 @@ public final class BackupCoordinator {
         public CompletableFuture<?> verifyBackup() {
             return runOnOwnThread(() -> {
                 if (!options.skipsErasures()) {
-                    verifyErasures(manifest, options.allowsMissingErasures());
+                    erasureFileCount = verifyErasures(manifest, options.allowsMissingErasures());
                 }
                 if (!options.startsNewDataSet() && !options.takesOver()) {
                     claims.claimDataSet(manifest.origin().dataSetId());
@@ -488,7 +507,7 @@ public final class BackupCoordinator {
                 prepareRanges(name, manifest);
                 Manifest.Origin origin = options.skipsErasures() ? null : manifest.origin();
                 ContentCounts loaded = Manifest.sumCounts(
-                        processFiles(name, manifest, failedNodeIds, file -> new RestoreTask(file, epoch, origin)));
+                        processFiles(name, manifest, failedNodeIds, file -> new RestoreTask(file, epoch, origin, erasureFileCount)));
                 long dataSetId = options.startsNewDataSet()
                         ? ErasureLog.NO_DATA_SET
                         : manifest.origin().dataSetId();
@@ -505,6 +524,7 @@ public final class BackupCoordinator {
                             "after the restore the cluster holds " + restored + ", but backup " + name + " holds "
                                     + loaded + "; repeat the restore or abandon it");
                 }
+                dataSetKey.replaceDataSetId(dataSetId, STEP_TIMEOUT);
                 // Last, so that a restore that fails supersedes no cluster.
                 if (options.takesOver()) {
                     claims.takeOverDataSet(dataSetId);

@@ -1,6 +1,7 @@
 package io.orthant.server.backup;
 
 import io.orthant.server.backup.Manifest.FileEntry;
+import io.orthant.server.codec.OptionalField;
 import io.orthant.server.coordinator.read.export.PinnedRange;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -27,8 +28,9 @@ public final class BackupMessages {
      *
      * @param epoch that of the restore, which has closed all ranges
      * @param origin null ignores the erasures since the backup
+     * @param erasureFileCount the files since the backup that the coordinator has verified; null from release 0.4.0
      */
-    public record RestoreTask(FileEntry file, long epoch, Manifest.@Nullable Origin origin) implements Task {}
+    public record RestoreTask(FileEntry file, long epoch, Manifest.@Nullable Origin origin, @OptionalField(1) @Nullable Integer erasureFileCount) implements Task {}
 
     /** Checks that the receiving node sees a file of a new backup. */
     public record LocateTask(FileEntry file) implements Task {}

@@ -124,7 +124,7 @@ final class BackupScheduler {
         isRunning = true;
         lastSchedule = schedule;
         lastPeriodStartMillis = periodStartMillis;
-        long dataSetId = BackupCoordinator.chooseDataSetId(storedId, view);
+        long dataSetId = BackupCoordinator.chooseDataSetId(DataSetKey.resolveDataSetId(view, storedId), view);
         Thread.startVirtualThread(() -> {
             try {
                 runPass(location, dataSetId, schedule);

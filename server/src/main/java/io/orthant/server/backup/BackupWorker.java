@@ -34,6 +34,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -84,7 +85,7 @@ final class BackupWorker {
     /** The erasure files that the tasks of one restore share. They are dropped with the last task. */
     private volatile @Nullable ErasureFiles erasureFiles;
 
-    private record ErasureFiles(long epoch, List<ErasureFile> files) {}
+    private record ErasureFiles(long epoch, ErasureChain chain) {}
 
     private static final class Execution {
         private TaskStatus status;
@@ -316,12 +317,11 @@ final class BackupWorker {
             RangeFile.readFile(directory, file, regions::addBatch, execution::checkNotAbandoned);
             regions.announceRegions(admin);
         }
-        Manifest.Origin origin = task.origin();
         List<StreamSegment> positions = RangeFile.readPositions(directory, file);
-        LaterErasures erasures = origin == null
+        LaterErasures erasures = task.origin() == null
                 ? LaterErasures.NONE
                 : new LaterErasures(
-                        provideErasureFiles(task.epoch(), origin), origin, file.toInterval(), file.erasureSequence(), positions);
+                        provideChain(directory, task), file.toInterval(), file.erasureSequence(), positions);
         RangeLoader loader = new RangeLoader(erasures, step -> applyStep(step, task.epoch(), execution));
         RangeFile.Header header = RangeFile.readFile(
                 directory,
@@ -340,14 +340,20 @@ final class BackupWorker {
         return file.withCounts(loader.finishFile(header, file.toInterval()));
     }
 
-    private synchronized List<ErasureFile> provideErasureFiles(long epoch, Manifest.Origin origin) throws IOException {
+    private synchronized ErasureChain provideChain(BackupDirectory directory, RestoreTask task) throws IOException {
         ErasureFiles cached = erasureFiles;
-        if (cached == null || cached.epoch != epoch) {
-            ErasureArchive archive = new ErasureArchive(BackupDirectory.requireStorage(storage), origin.dataSetId());
-            cached = new ErasureFiles(epoch, archive.readApplicableFiles(origin));
+        if (cached == null || cached.epoch != task.epoch()) {
+            Manifest manifest = directory.readManifest();
+            ErasureArchive archive = new ErasureArchive(BackupDirectory.requireStorage(storage), manifest.origin().dataSetId());
+            cached = new ErasureFiles(task.epoch(), archive.readChain(manifest, true));
+            int fileCount = cached.chain.countLaterFiles();
+            if (fileCount < Objects.requireNonNullElse(task.erasureFileCount(), 0)) {
+                throw new IOException("it sees only " + fileCount + " of the " + task.erasureFileCount()
+                        + " erasure files since the backup in " + archive);
+            }
             erasureFiles = cached;
         }
-        return cached.files;
+        return cached.chain;
     }
 
     private void applyStep(RestoreStep step, long epoch, Execution execution) throws IOException {

@@ -37,12 +37,14 @@ final class ClaimProtocol {
     private final EventLoop loop;
     private final LocalReplicas replicas;
     private final ClusterView view;
+    private final DataSetKey dataSetKey;
     private final @Nullable Storage storage;
 
     /** That of the previous poll, so that a lasting problem is logged once. */
     private volatile String lastWarning = "";
 
-    ClaimProtocol(EventLoop loop, LocalReplicas replicas, ClusterView view, @Nullable Storage storage) {
+    ClaimProtocol(EventLoop loop, LocalReplicas replicas, ClusterView view, DataSetKey dataSetKey, @Nullable Storage storage) {
+        this.dataSetKey = dataSetKey;
         this.loop = loop;
         this.replicas = replicas;
         this.view = view;
@@ -144,6 +146,7 @@ final class ClaimProtocol {
         String warning = "";
         Duration delay = POLL_PERIOD;
         try {
+            dataSetKey.storeDataSetId(dataSetId);
             DataSetClaims claims = updateClaims(dataSetId);
             Entry own = claims.findClaim(listLineage(view));
             if (own != null && claims.findObjection(own) != null) {

@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  */
 record DataSetClaims(List<Entry> entries) {
     private static final Pattern NAME =
-            Pattern.compile("([0-9]{1,9})-([0-9a-f]{16})-([0-9a-f]{16})\\.(claim|takeover|objection)");
+            Pattern.compile("([0-9]{1,9})-([0-9a-f]{16})-([0-9]{1,9})-([0-9a-f]{16})\\.(claim|takeover|objection)");
 
     enum Kind {
         CLAIM,
@@ -33,19 +33,24 @@ record DataSetClaims(List<Entry> entries) {
      * One file. Its name is a stored format.
      *
      * @param foundingId the claiming cluster's first ID. After a recovery it repeats its claim with the new one
+     * @param recoveryCount the number of its earlier IDs
      * @param value that cluster's ID, or the Unix time of an objection in milliseconds
      */
-    record Entry(long generation, long foundingId, long value, Kind kind) {
+    record Entry(long generation, long foundingId, int recoveryCount, long value, Kind kind) {
         String formatName() {
-            return generation + "-" + HexFormat.of().toHexDigits(foundingId) + "-"
+            return generation + "-" + HexFormat.of().toHexDigits(foundingId) + "-" + recoveryCount + "-"
                     + HexFormat.of().toHexDigits(value) + "." + kind.name().toLowerCase(Locale.ROOT);
         }
     }
 
     /** How the erasures of a cluster relate to a backup. */
     enum Relation {
-        /** The cluster is the backup's, continues it, or has no claim. */
-        APPLICABLE,
+        /** The cluster has written the backup, so its sequences decide. */
+        SAME,
+        /** The cluster was restored or recovered afterwards. */
+        LATER,
+        /** One of the two has no claim, or both precede all claims, so only the clocks remain. */
+        UNORDERED,
         /** The cluster was superseded before the backup, or the backup's cluster has continued beside it. */
         UNRELATED,
         /** The cluster is either a test copy, or the successor of a cluster that was started again by mistake. */
@@ -59,8 +64,8 @@ record DataSetClaims(List<Entry> entries) {
                 .map(name -> new Entry(
                         Long.parseLong(name.group(1)),
                         HexFormat.fromHexDigitsToLong(name.group(2)),
-                        HexFormat.fromHexDigitsToLong(name.group(3)),
-                        Kind.valueOf(name.group(4).toUpperCase(Locale.ROOT))))
+                        Integer.parseInt(name.group(3)), HexFormat.fromHexDigitsToLong(name.group(4)),
+                        Kind.valueOf(name.group(5).toUpperCase(Locale.ROOT))))
                 .toList());
     }
 
@@ -86,7 +91,7 @@ record DataSetClaims(List<Entry> entries) {
     /** @param lineage the IDs that the claiming cluster has had, oldest first */
     Entry createClaim(List<Long> lineage, Kind kind) {
         long generation = streamClaims().mapToLong(Entry::generation).max().orElse(0) + 1;
-        return new Entry(generation, lineage.getFirst(), lineage.getLast(), kind);
+        return new Entry(generation, lineage.getFirst(), lineage.size() - 1, lineage.getLast(), kind);
     }
 
     /** Returns whether another cluster could object to {@code claim}. */
@@ -99,9 +104,9 @@ record DataSetClaims(List<Entry> entries) {
         Entry stored = findClaim(lineage);
         Entry own = stored == null
                 ? createClaim(lineage, Kind.CLAIM)
-                : new Entry(stored.generation, stored.foundingId, lineage.getLast(), stored.kind);
+                : new Entry(stored.generation, stored.foundingId, lineage.size() - 1, lineage.getLast(), stored.kind);
         if (stored == null && (lineage.contains(dataSetId) || own.generation == 1)) {
-            own = new Entry(0, own.foundingId, own.value, Kind.CLAIM);
+            own = new Entry(0, own.foundingId, own.recoveryCount, own.value, Kind.CLAIM);
         }
         return Stream.concat(Stream.of(own), streamObjections(own, nowMillis))
                 .filter(entry -> !entries.contains(entry))
@@ -110,19 +115,43 @@ record DataSetClaims(List<Entry> entries) {
     }
 
     Relation getRelation(long clusterId, Manifest.Origin origin) {
-        Entry claim = findClaim(List.of(clusterId));
-        Entry originClaim = findClaim(List.of(origin.clusterId()));
-        if (claim == null || (originClaim != null && originClaim.foundingId == claim.foundingId)) {
-            return Relation.APPLICABLE;
+        if (clusterId == origin.clusterId()) {
+            return Relation.SAME;
         }
-        if (originClaim != null && isPredecessor(claim, originClaim)) {
+        List<Entry> claims = listClaims(clusterId);
+        List<Entry> originClaims = listClaims(origin.clusterId());
+        if (claims.isEmpty()) {
+            return Relation.UNORDERED;
+        }
+        Entry claim = claims.getLast();
+        if (!originClaims.isEmpty() && originClaims.getLast().foundingId == claim.foundingId) {
+            int order = Integer.compare(claim.recoveryCount, originClaims.getLast().recoveryCount);
+            return order == 0 ? Relation.UNORDERED : order > 0 ? Relation.LATER : Relation.UNRELATED;
+        }
+        if (!originClaims.isEmpty() && isPredecessor(claim, originClaims.getFirst())) {
             return Relation.UNRELATED;
         }
         Entry objection = findObjection(claim);
-        if (objection == null) {
-            return Relation.APPLICABLE;
+        if (objection != null) {
+            return objection.value <= origin.startedAtMillis() ? Relation.UNRELATED : Relation.CONTESTED;
         }
-        return objection.value <= origin.startedAtMillis() ? Relation.UNRELATED : Relation.CONTESTED;
+        return !originClaims.isEmpty() && isPredecessor(originClaims.getLast(), claim) ? Relation.LATER : Relation.UNORDERED;
+    }
+
+    /** Ascends with each restore and recovery, and is 0 for a cluster without a claim. */
+    long getRank(long clusterId) {
+        List<Entry> claims = listClaims(clusterId);
+        return claims.isEmpty() ? 0 : (claims.getLast().generation << Integer.SIZE) + claims.getLast().recoveryCount;
+    }
+
+    /** Returns the IDs that a cluster had before its recoveries. */
+    List<Long> listPreviousClusterIds(long clusterId) {
+        List<Entry> claims = listClaims(clusterId);
+        return streamClaims()
+                .filter(other -> claims.stream()
+                        .anyMatch(claim -> other.foundingId == claim.foundingId && other.recoveryCount < claim.recoveryCount))
+                .map(Entry::value)
+                .toList();
     }
 
     /**
@@ -150,10 +179,18 @@ record DataSetClaims(List<Entry> entries) {
         return Stream.concat(lineage.stream(), predecessorIds).collect(Collectors.toSet());
     }
 
+    /** Returns the claims under exactly this ID, oldest first. A cluster has several if it has repeated its restore. */
+    private List<Entry> listClaims(long clusterId) {
+        return streamClaims()
+                .filter(claim -> claim.value == clusterId)
+                .sorted(Comparator.comparingLong(Entry::generation))
+                .toList();
+    }
+
     private Stream<Entry> streamObjections(Entry own, long nowMillis) {
         return streamClaims()
                 .filter(claim -> claim.kind == Kind.CLAIM && isPredecessor(own, claim) && findObjection(claim) == null)
-                .map(claim -> new Entry(claim.generation, claim.foundingId, nowMillis, Kind.OBJECTION));
+                .map(claim -> new Entry(claim.generation, claim.foundingId, 0, nowMillis, Kind.OBJECTION));
     }
 
     private Stream<Entry> streamClaims() {

@@ -1,6 +1,5 @@
 package io.orthant.server.backup;
 
-import io.orthant.server.backup.DataSetClaims.Relation;
 import io.orthant.server.runtime.InterruptibleFutures;
 import io.orthant.server.storage.Storage;
 import java.io.IOException;
@@ -10,30 +9,41 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
-import java.util.Map;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 import java.util.function.LongPredicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.stream.Collectors;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The {@link ErasureFile}s of one data set in the backup location. Each name starts with a time in Unix milliseconds. An empty
- * <em>marker</em> says that no file from its time on has been pruned, and the earliest marker holds. All methods block.
+ * The {@link ErasureFile}s of one data set in the backup location. Each name starts with a time in Unix milliseconds. All methods block.
+ *
+ * <p>Three kinds of empty files describe them. The earliest <em>start</em> says that the erasures are recorded from its time on, and the
+ * latest <em>pruned</em> that those before its time may be gone; a copy into an older copy keeps both true. No erasure file gets a time
+ * before the latest <em>backup</em>, so whatever its writer's clock says, it is found among the files since that backup.
  */
 final class ErasureArchive {
     /** No backup can have this name. */
     private static final String ROOT_NAME = "_erasures";
 
-    /** A file that is this much older than a backup has no later erasure, even if the clocks of the nodes differ. */
+    /** A file that is this much older than a backup has no later erasure, even if release 0.4.0 has named it by its own clock. */
     static final long CLOCK_MARGIN_MILLIS = Duration.ofDays(1).toMillis();
 
     private static final Pattern NAME = Pattern.compile("([0-9]{1,18})-.*");
     private static final String FILE_SUFFIX = ".erasures";
-    private static final String MARKER_SUFFIX = "-start";
+    private static final String START_SUFFIX = "-start";
+    private static final String PRUNED_SUFFIX = "-pruned";
+    private static final String BACKUP_SUFFIX = "-backup";
+    private static final Pattern DATA_SET_NAME = Pattern.compile("[0-9a-f]{16}");
 
     /** Most files are tiny, so their number and the latency decide. */
     private static final int READER_COUNT = 16;
@@ -41,7 +51,7 @@ final class ErasureArchive {
     private final Storage storage;
     private final String path;
 
-    /** Apart from the erasures, since it is listed often. */
+    /** Apart from the erasures, with the marker of the latest backup, since it is listed often. */
     private final String claimsPath;
 
     ErasureArchive(Storage storage, long dataSetId) {
@@ -50,8 +60,9 @@ final class ErasureArchive {
         claimsPath = ROOT_NAME + "/owners/" + HexFormat.of().toHexDigits(dataSetId);
     }
 
+    /** Returns false for an empty mount point, or a location that never had this data set. */
     boolean exists() throws IOException {
-        return !listNames().isEmpty();
+        return !listNames(claimsPath).isEmpty() || !listNames().isEmpty();
     }
 
     DataSetClaims readClaims() throws IOException {
@@ -64,70 +75,141 @@ final class ErasureArchive {
 
     /** It has no timeout. */
     void writeFile(ErasureFile file) throws IOException {
-        storage.writeFile(path + "/" + file.writtenAtMillis() + "-" + UUID.randomUUID() + FILE_SUFFIX, file.encode());
+        List<String> names = toNames(storage.listDirectory(claimsPath));
+        if (names.isEmpty() && storage.listDirectory(path).isEmpty()) {
+            throw new IOException(this + " does not exist; mount the backup location, or take a backup into a new one");
+        }
+        long millis = streamTimes(names, BACKUP_SUFFIX).reduce(file.writtenAtMillis(), Math::max);
+        storage.writeFile(
+                path + "/" + millis + "-" + UUID.randomUUID() + FILE_SUFFIX,
+                new ErasureFile(file.dataSetId(), file.clusterId(), millis, file.parts()).encode());
     }
 
-    /** Marks the archive as complete from {@code startMillis} on, unless it is so from an earlier time. */
+    /** Records that a backup began at {@code startMillis}, and that the archive is complete from then on at the latest. */
     void startRecord(long startMillis) throws IOException {
-        if (!isCompleteSince(startMillis)) {
-            writeMarker(startMillis);
+        List<String> names = listNames();
+        if (streamTimes(names, START_SUFFIX).noneMatch(millis -> millis <= startMillis)) {
+            writeMarker(path, startMillis, START_SUFFIX);
         }
+        // Only a clock that was ahead has pruned beyond this backup.
+        List<String> futureNames = selectNames(names, PRUNED_SUFFIX, millis -> millis > startMillis);
+        if (!futureNames.isEmpty()) {
+            writeMarker(path, startMillis, PRUNED_SUFFIX);
+            deleteFiles(path, futureNames);
+        }
+        writeMarker(claimsPath, startMillis, BACKUP_SUFFIX);
+        List<String> markers = listNames(claimsPath);
+        long latestMillis = streamTimes(markers, BACKUP_SUFFIX).reduce(startMillis, Math::max);
+        deleteFiles(claimsPath, selectNames(markers, BACKUP_SUFFIX, millis -> millis < latestMillis));
     }
 
-    private boolean isCompleteSince(long startMillis) throws IOException {
-        return !selectNames(listNames(), MARKER_SUFFIX, millis -> millis <= startMillis)
-                .isEmpty();
-    }
-
-    /** Throws if a file that a restore of {@code manifest} needs is damaged, or unless {@code allowsGaps}, if erasures are missing. */
-    void verifyFiles(Manifest manifest, boolean allowsGaps) throws IOException {
+    /** Reads the erasures that a restore of {@code manifest} needs. Unless {@code allowsGaps}, it throws if some may be missing. */
+    ErasureChain readChain(Manifest manifest, boolean allowsGaps) throws IOException {
         Manifest.Origin origin = manifest.origin();
-        Map<Relation, List<ErasureFile>> filesByRelation = readFilesByRelation(origin);
-        if (allowsGaps) {
-            return;
+        DataSetClaims claims = readClaims();
+        List<String> names = listNames();
+        long firstMillis = origin.startedAtMillis() - CLOCK_MARGIN_MILLIS;
+        Queue<String> damagedNames = new ConcurrentLinkedQueue<>();
+        List<String> recentNames = selectNames(names, FILE_SUFFIX, millis -> millis >= firstMillis);
+        ErasureChain recent = new ErasureChain(readFiles(recentNames, damagedNames::add), origin, claims);
+        ErasureChain chain = recent;
+        if (findDefect(recent, manifest) != null
+                || manifest.files().stream().anyMatch(file -> recent.needsOlderFiles(file.toInterval(), file.erasureSequence()))) {
+            // A listing can miss a file that is being written, and release 0.4.0 names files by its own clock.
+            List<String> otherNames = new ArrayList<>(selectNames(listNames(), FILE_SUFFIX, _ -> true));
+            otherNames.removeAll(Set.copyOf(recentNames));
+            List<ErasureFile> files = new ArrayList<>(recent.listFiles());
+            files.addAll(readFiles(otherNames, _ -> {}));
+            chain = new ErasureChain(files, origin, claims);
         }
+        if (!allowsGaps) {
+            requireWholeChain(chain, manifest, names, damagedNames.peek());
+        }
+        return chain;
+    }
+
+    /** Deletes the files that no backup from {@code oldestStartMillis} on needs, and returns their number. */
+    int pruneFiles(long oldestStartMillis) throws IOException {
+        List<String> names = listNames();
+        List<String> expired = new ArrayList<>(selectNames(names, "", millis -> millis < oldestStartMillis - CLOCK_MARGIN_MILLIS));
+        expired.removeIf(name -> name.endsWith(START_SUFFIX) || name.endsWith(PRUNED_SUFFIX));
+        if (expired.isEmpty()) {
+            return 0;
+        }
+        // A backup that was moved away and returns must not find a marker of its time without the files. Release 0.4.0 knows only the start.
+        writeMarker(path, oldestStartMillis, PRUNED_SUFFIX);
+        List<String> oldStarts = selectNames(names, START_SUFFIX, millis -> millis < oldestStartMillis);
+        if (!oldStarts.isEmpty()) {
+            writeMarker(path, oldestStartMillis, START_SUFFIX);
+        }
+        deleteFiles(path, oldStarts);
+        deleteFiles(path, selectNames(names, PRUNED_SUFFIX, millis -> millis < oldestStartMillis));
+        deleteFiles(path, expired);
+        return expired.size();
+    }
+
+    @Override
+    public String toString() {
+        return storage + "/" + path;
+    }
+
+    private void requireWholeChain(ErasureChain chain, Manifest manifest, List<String> names, @Nullable String damagedName)
+            throws IOException {
+        Manifest.Origin origin = manifest.origin();
         String remedy = "pass --allow-missing-erasures and repeat the erasures since " + manifest.createdAt();
-        if (origin.clusterId() != Manifest.Origin.UNKNOWN_CLUSTER && !isCompleteSince(origin.startedAtMillis())) {
+        if (origin.clusterId() == Manifest.Origin.UNKNOWN_CLUSTER) {
+            String otherPath = findOtherDataSet(origin.startedAtMillis());
+            if (otherPath != null) {
+                throw new IOException("the backup is from release 0.3.0 or earlier, and does not say whether the erasures in "
+                        + storage + "/" + otherPath + " are its cluster's. Restore a later backup, or " + remedy);
+            }
+        } else if (streamTimes(names, START_SUFFIX).noneMatch(millis -> millis <= origin.startedAtMillis())
+                || streamTimes(names, PRUNED_SUFFIX).anyMatch(millis -> millis > origin.startedAtMillis())) {
             throw new IOException(this + " does not reach back to the backup, so erased users could return. If the"
                     + " backup is a copy, copy that directory from its original location too. Otherwise " + remedy);
         }
-        for (ErasureFile file : filesByRelation.getOrDefault(Relation.CONTESTED, List.of())) {
-            if (file.writtenAtMillis() >= origin.startedAtMillis()) {
-                throw new IOException("cluster " + Long.toHexString(file.clusterId()) + " was restored from this data"
-                        + " set without --new-data-set or --take-over and has erased users, but the cluster before it"
-                        + " has run again. If it was a test copy, pass --allow-missing-erasures, which omits its"
-                        + " erasures. If it was production, delete its .objection file in " + storage + "/"
-                        + claimsPath);
-            }
+        Long contestedId = chain.findContestedClusterId();
+        if (contestedId != null) {
+            throw new IOException("cluster " + Long.toHexString(contestedId) + " was restored from this data"
+                    + " set without --new-data-set or --take-over and has erased users, but the cluster before it"
+                    + " has run again. If it was a test copy, pass --allow-missing-erasures, which omits its"
+                    + " erasures. If it was production, delete its .objection file in " + storage + "/" + claimsPath);
         }
-        List<ErasureFile> files = filesByRelation.getOrDefault(Relation.APPLICABLE, List.of());
-        for (Manifest.FileEntry file : manifest.files()) {
-            if (LaterErasures.hasGap(files, origin, file.toInterval(), file.erasureSequence())) {
-                throw new IOException("some erasures of the IDs " + file.toInterval() + " never reached the backup"
-                        + " location, so erased users could return. Restore a later backup, or " + remedy);
-            }
+        String defect = damagedName == null ? findDefect(chain, manifest) : "file " + this + "/" + damagedName + " is damaged";
+        if (defect != null) {
+            throw new IOException(defect + ", so erased users could return. Restore a later backup, or " + remedy);
         }
     }
 
-    /** Returns the files that a restore of the backup with {@code origin} must consider, in no particular order. */
-    List<ErasureFile> readApplicableFiles(Manifest.Origin origin) throws IOException {
-        return readFilesByRelation(origin).getOrDefault(Relation.APPLICABLE, List.of());
+    private static @Nullable String findDefect(ErasureChain chain, Manifest manifest) {
+        return manifest.files().stream()
+                .map(file -> chain.findDefect(file.toInterval(), file.erasureSequence()))
+                .filter(Objects::nonNull)
+                .findFirst()
+                .orElse(null);
     }
 
-    private Map<Relation, List<ErasureFile>> readFilesByRelation(Manifest.Origin origin) throws IOException {
-        DataSetClaims claims = readClaims();
-        return readFiles(origin.startedAtMillis()).stream()
-                .collect(Collectors.groupingBy(file -> claims.getRelation(file.clusterId(), origin)));
+    /** Returns the path of another data set that has, or has had, erasures since {@code startMillis}. */
+    private @Nullable String findOtherDataSet(long startMillis) throws IOException {
+        for (String name : listNames(ROOT_NAME)) {
+            String otherPath = ROOT_NAME + "/" + name;
+            if (DATA_SET_NAME.matcher(name).matches() && !otherPath.equals(path)) {
+                List<String> names = listNames(otherPath);
+                if (LongStream.concat(streamTimes(names, FILE_SUFFIX), streamTimes(names, PRUNED_SUFFIX))
+                        .anyMatch(millis -> millis >= startMillis)) {
+                    return otherPath;
+                }
+            }
+        }
+        return null;
     }
 
-    /** Returns the files that may have erasures after a backup that began at {@code startMillis}, in no particular order. */
-    List<ErasureFile> readFiles(long startMillis) throws IOException {
-        List<String> names =
-                selectNames(listNames(), FILE_SUFFIX, millis -> millis >= startMillis - CLOCK_MARGIN_MILLIS);
+    /** Returns the intact files in no particular order. Several threads call {@code onDamage} with the names of the others. */
+    private List<ErasureFile> readFiles(List<String> names, Consumer<String> onDamage) throws IOException {
         AtomicInteger nextIndex = new AtomicInteger();
         List<CompletableFuture<List<ErasureFile>>> readers = new ArrayList<>();
         while (readers.size() < Math.min(READER_COUNT, names.size())) {
-            readers.add(CompletableFuture.supplyAsync(() -> readShare(names, nextIndex), Thread::startVirtualThread));
+            readers.add(CompletableFuture.supplyAsync(() -> readShare(names, nextIndex, onDamage), Thread::startVirtualThread));
         }
         try {
             return readers.stream()
@@ -143,45 +225,22 @@ final class ErasureArchive {
         }
     }
 
-    /** Deletes the files that no backup from {@code oldestStartMillis} on needs, and returns their number. */
-    int pruneFiles(long oldestStartMillis) throws IOException {
-        List<String> names = listNames();
-        List<String> oldMarkers = selectNames(names, MARKER_SUFFIX, millis -> millis < oldestStartMillis);
-        List<String> expired =
-                new ArrayList<>(selectNames(names, "", millis -> millis < oldestStartMillis - CLOCK_MARGIN_MILLIS));
-        expired.removeAll(oldMarkers);
-        if (expired.isEmpty()) {
-            return 0;
-        }
-        // A backup that was moved away and returns must not find a marker of its time without the files.
-        if (!oldMarkers.isEmpty()) {
-            writeMarker(oldestStartMillis);
-        }
-        FileCallExecutor calls = createExecutor();
-        for (List<String> group : List.of(oldMarkers, expired)) {
-            for (String name : group) {
-                calls.executeAction(() -> storage.deleteFile(path + "/" + name));
-            }
-        }
-        return expired.size();
-    }
-
-    @Override
-    public String toString() {
-        return storage + "/" + path;
-    }
-
-    private List<ErasureFile> readShare(List<String> names, AtomicInteger nextIndex) {
+    private List<ErasureFile> readShare(List<String> names, AtomicInteger nextIndex, Consumer<String> onDamage) {
         FileCallExecutor calls = createExecutor();
         List<ErasureFile> files = new ArrayList<>();
         try {
             for (int index = nextIndex.getAndIncrement(); index < names.size(); index = nextIndex.getAndIncrement()) {
                 String filePath = path + "/" + names.get(index);
-                files.add(ErasureFile.decode(filePath, calls.executeCall(() -> {
+                byte[] bytes = calls.executeCall(() -> {
                     try (InputStream input = storage.openFile(filePath)) {
                         return input.readAllBytes();
                     }
-                })));
+                });
+                if (ErasureFile.isIntact(bytes)) {
+                    files.add(ErasureFile.decode(filePath, bytes));
+                } else {
+                    onDamage.accept(names.get(index));
+                }
             }
         } catch (IOException e) {
             throw new UncheckedIOException(e);
@@ -189,8 +248,15 @@ final class ErasureArchive {
         return files;
     }
 
-    private void writeMarker(long millis) throws IOException {
-        createExecutor().executeAction(() -> storage.writeFile(path + "/" + millis + MARKER_SUFFIX, new byte[0]));
+    private void writeMarker(String directory, long millis, String suffix) throws IOException {
+        createExecutor().executeAction(() -> storage.writeFile(directory + "/" + millis + suffix, new byte[0]));
+    }
+
+    private void deleteFiles(String directory, List<String> names) throws IOException {
+        FileCallExecutor calls = createExecutor();
+        for (String name : names) {
+            calls.executeAction(() -> storage.deleteFile(directory + "/" + name));
+        }
     }
 
     private List<String> listNames() throws IOException {
@@ -198,9 +264,16 @@ final class ErasureArchive {
     }
 
     private List<String> listNames(String directory) throws IOException {
-        return createExecutor().executeCall(() -> storage.listDirectory(directory)).stream()
-                .map(Storage.Entry::name)
-                .toList();
+        return toNames(createExecutor().executeCall(() -> storage.listDirectory(directory)));
+    }
+
+    private static List<String> toNames(List<Storage.Entry> entries) {
+        return entries.stream().map(Storage.Entry::name).toList();
+    }
+
+    private static LongStream streamTimes(List<String> names, String suffix) {
+        return selectNames(names, suffix, _ -> true).stream()
+                .mapToLong(name -> Long.parseLong(name.substring(0, name.indexOf('-'))));
     }
 
     private static List<String> selectNames(List<String> names, String suffix, LongPredicate timeFilter) {

@@ -14,7 +14,7 @@ import java.util.List;
  * The pending erasures of the ranges that one node led at one time. In the backup location it is a magic that includes the format
  * version, the encoded record, and the SHA-256 of both.
  *
- * @param writtenAtMillis by the wall clock of that node
+ * @param writtenAtMillis by the wall clock of that node, or the start of the latest backup if that is later
  */
 public record ErasureFile(long dataSetId, long clusterId, long writtenAtMillis, List<Part> parts) {
     /** "ORERAS" and version 1. */
@@ -26,15 +26,17 @@ public record ErasureFile(long dataSetId, long clusterId, long writtenAtMillis, 
     /** The erasures of one range, by ascending sequence. */
     public record Part(IdInterval interval, List<Erasure> erasures) {}
 
-    public static ErasureFile decode(String name, byte[] bytes) throws IOException {
+    static boolean isIntact(byte[] bytes) {
         int length = bytes.length - SHA_256_BYTES;
-        if (length < Long.BYTES
-                || !MessageDigest.isEqual(
+        return length >= Long.BYTES
+                && MessageDigest.isEqual(
                         Checksums.createSha256().digest(Arrays.copyOf(bytes, length)),
-                        Arrays.copyOfRange(bytes, length, bytes.length))) {
-            throw new IOException("file " + name + " is damaged: its SHA-256 differs from its content");
-        }
-        ByteBuffer content = ByteBuffer.wrap(bytes, 0, length);
+                        Arrays.copyOfRange(bytes, length, bytes.length));
+    }
+
+    /** {@code bytes} must be {@linkplain #isIntact intact}. */
+    public static ErasureFile decode(String name, byte[] bytes) throws IOException {
+        ByteBuffer content = ByteBuffer.wrap(bytes, 0, bytes.length - SHA_256_BYTES);
         if (content.getLong() != MAGIC) {
             throw new IOException("file " + name + " has a format version that this release cannot read");
         }

@@ -2,6 +2,7 @@ package io.orthant.server.backup;
 
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.Gauge;
+import io.orthant.bitmap.IdInterval;
 import io.orthant.server.placement.cluster.ClusterView;
 import io.orthant.server.placement.cluster.Release;
 import io.orthant.server.replica.erasures.Erasure;
@@ -14,7 +15,9 @@ import io.orthant.server.replica.range.Write;
 import io.orthant.server.runtime.Environment;
 import io.orthant.server.runtime.EventLoop;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
@@ -82,16 +85,47 @@ public final class ErasureShipper {
         return startNanos == null ? 0 : (loop.getNanoTime() - startNanos) / 1e9;
     }
 
-    private void enableSources() {
-        if (view.getFeatureVersion() < Release.SECOND_FEATURE_VERSION) {
-            return;
-        }
+    /**
+     * Writes the pending erasures of all replicas on this node, whose leaders may stop too. The node must acknowledge no write afterwards.
+     * The result does not need the event loop.
+     */
+    public CompletableFuture<?> flushErasures() {
+        Map<Long, List<ErasureFile.Part>> partsByDataSetId = new HashMap<>();
         for (LocalReplica replica : replicas.getReplicas()) {
-            ErasureLog log = getLedLog(replica);
-            if (log.getDataSetId() != ErasureLog.NO_DATA_SET && !log.recordsSources() && replica.getView().attributes().fence().isOpen()) {
-                Operation operation = new Operation.ChangeErasures(ErasureLog.Step.RECORD_SOURCES, 0);
-                replica.proposeWrite(new Write(replica.getView().descriptor().interval(), "", 0, operation), (_, _) -> {});
+            ErasureLog log = replica.getView().attributes().erasures();
+            if (!log.listPending().isEmpty()) {
+                partsByDataSetId
+                        .computeIfAbsent(log.getDataSetId(), _ -> new ArrayList<>())
+                        .add(new ErasureFile.Part(replica.getView().descriptor().interval(), log.listPending()));
             }
+        }
+        List<CompletableFuture<?>> writes = new ArrayList<>();
+        partsByDataSetId.forEach((dataSetId, parts) -> {
+            if (writer != null) {
+                writes.add(writer.apply(new ErasureFile(dataSetId, view.getClusterId(), loop.getWallClockMillis(), parts)));
+            }
+        });
+        return CompletableFuture.allOf(writes.toArray(CompletableFuture<?>[]::new));
+    }
+
+    /** Returns the data set to a range that has lost it in a recovery, and switches a range to the current records. */
+    private void updateLogs() {
+        for (LocalReplica replica : replicas.getReplicas()) {
+            IdInterval interval = replica.getDescriptor().interval();
+            if (!replica.isLeader() || interval.isEmpty() || !replica.getView().attributes().fence().isOpen()) {
+                continue;
+            }
+            ErasureLog log = getLedLog(replica);
+            long dataSetId = DataSetKey.resolveDataSetId(view, log.getDataSetId());
+            Operation operation;
+            if (dataSetId != log.getDataSetId()) {
+                operation = new Operation.ChangeErasures(ErasureLog.Step.SET_DATA_SET, dataSetId);
+            } else if (dataSetId != ErasureLog.NO_DATA_SET && !log.recordsSources() && view.getFeatureVersion() >= Release.SECOND_FEATURE_VERSION) {
+                operation = new Operation.ChangeErasures(ErasureLog.Step.RECORD_SOURCES, 0);
+            } else {
+                continue;
+            }
+            replica.proposeWrite(new Write(interval, "", 0, operation), (_, _) -> {});
         }
     }
 
@@ -100,7 +134,7 @@ public final class ErasureShipper {
     }
 
     private void shipErasures() {
-        enableSources();
+        updateLogs();
         List<Shipment> shipments = isWriting ? List.of() : listShipments();
         if (shipments.isEmpty()) {
             delayStartNanos = isWriting ? delayStartNanos : null;

@@ -23,13 +23,11 @@ import org.jspecify.annotations.Nullable;
 /**
  * The erasures that are later than one file of a backup, and what they change in its restore.
  *
- * <p>Within the cluster of the backup, the sequences decide exactly which are later. Another cluster of the data set, which was restored
- * or recovered, has sequences of its own, so its erasures count as later if they were written after the backup began. In both cases,
- * {@link ReplayedErasures} are not later.
+ * <p>The {@link ErasureChain} decides which are later, apart from the {@link ReplayedErasures}.
  */
 public final class LaterErasures {
     public static final LaterErasures NONE =
-            new LaterErasures(List.of(), new Manifest.Origin(0, 0, 0), IdInterval.ALL, 0, List.of());
+            new LaterErasures(new ErasureChain(List.of(), new Manifest.Origin(0, 0, 0)), IdInterval.ALL, 0, List.of());
 
     /** 4 MiB of offsets. Above it, consecutive erasures share the highest of their offsets, which can omit records between them. */
     private static final int MAX_FENCE_OFFSET_COUNT = 1 << 19;
@@ -59,12 +57,12 @@ public final class LaterErasures {
      * @param positions those of that version's streams
      */
     public LaterErasures(
-            List<ErasureFile> files, Manifest.Origin origin, IdInterval interval, long lastSequence, List<StreamSegment> positions) {
+            ErasureChain chain, IdInterval interval, long lastSequence, List<StreamSegment> positions) {
         ReplayedErasures replayed = new ReplayedErasures(positions);
         List<Candidate> candidates = new ArrayList<>();
         Map<Long, Long> firstMillisByClusterId = new HashMap<>();
-        for (ErasureFile file : files) {
-            long includedSequence = findIncludedSequence(file, origin, lastSequence);
+        for (ErasureFile file : chain.listFiles()) {
+            long includedSequence = chain.findIncludedSequence(file, lastSequence);
             if (includedSequence < Long.MAX_VALUE) {
                 firstMillisByClusterId.merge(file.clusterId(), file.writtenAtMillis(), Math::min);
             }
@@ -75,22 +73,13 @@ public final class LaterErasures {
             }
         }
         candidates.forEach(candidate -> entries.add(candidate.createEntry(interval, replayed)));
-        entries.sort(Comparator.<Entry>comparingLong(entry -> firstMillisByClusterId.getOrDefault(entry.clusterId, 0L))
+        Map<Long, Long> ranksByClusterId = new HashMap<>();
+        entries.sort(Comparator.<Entry>comparingLong(entry -> ranksByClusterId.computeIfAbsent(entry.clusterId, chain::getRank))
+                .thenComparingLong(entry -> firstMillisByClusterId.getOrDefault(entry.clusterId, 0L))
                 .thenComparingLong(Entry::clusterId)
                 .thenComparingLong(Entry::sequence));
         erasedUsers = indexUsers(entries);
         unsuppressedUsers = indexUsers(selectKind(entries, Erasure.Kind.UNSUPPRESS));
-    }
-
-    /** Returns whether some of the later erasures did not reach the backup location. The parameters are those of the constructor. */
-    public static boolean hasGap(
-            List<ErasureFile> files, Manifest.Origin origin, IdInterval interval, long lastSequence) {
-        return files.stream()
-                .anyMatch(file -> file.parts().stream()
-                        .filter(part -> part.interval().overlaps(interval))
-                        .flatMap(part -> part.erasures().stream())
-                        .anyMatch(erasure -> erasure.kind() == Erasure.Kind.GAP
-                                && erasure.sequence() > findIncludedSequence(file, origin, lastSequence)));
     }
 
     /** Returns a batch of the backup without the erased users. A deletion leaves a suppression as it is. */
@@ -143,14 +132,6 @@ public final class LaterErasures {
             groups.add(createGroup(fenced.subList(index, Math.min(fenced.size(), index + groupSize)), streams));
         }
         return List.of(new ReplayFence(streams, groups));
-    }
-
-    /** Returns the sequence up to which the backup includes the erasures of {@code file}. */
-    private static long findIncludedSequence(ErasureFile file, Manifest.Origin origin, long lastSequence) {
-        if (file.clusterId() == origin.clusterId()) {
-            return lastSequence;
-        }
-        return file.writtenAtMillis() < origin.startedAtMillis() ? Long.MAX_VALUE : 0;
     }
 
     /** Returns the erasures after {@code lastSequence}, and gives all that have a source to {@code replayed}. */

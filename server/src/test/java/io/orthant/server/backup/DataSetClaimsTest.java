@@ -30,10 +30,10 @@ class DataSetClaimsTest {
         assertThat(names)
                 .containsExactly(
                         "1-unrelated.tmp",
-                        "0-ffffffffffffffff-ffffffffffffffff.claim",
-                        "1-0000000000000002-0000000000000002.claim",
-                        "2-0000000000000003-0000000000000003.takeover",
-                        "1-0000000000000002-00000000000003e8.objection");
+                        "0-ffffffffffffffff-0-ffffffffffffffff.claim",
+                        "1-0000000000000002-0-0000000000000002.claim",
+                        "2-0000000000000003-0-0000000000000003.takeover",
+                        "1-0000000000000002-0-00000000000003e8.objection");
     }
 
     @Test
@@ -41,19 +41,21 @@ class DataSetClaimsTest {
         runCluster(FOUNDER);
         restoreCluster(SECOND, Kind.CLAIM);
 
-        assertThat(getRelation(SECOND, FOUNDER, 0)).isEqualTo(Relation.APPLICABLE);
+        assertThat(getRelation(SECOND, FOUNDER, 0)).isEqualTo(Relation.LATER);
         assertThat(selectPrunableIds(SECOND)).containsOnly(SECOND);
     }
 
     @Test
     void clusterThatRunsAgainContestsTheErasuresOfItsSuccessor() {
+        runCluster(FOUNDER);
         restoreCluster(SECOND, Kind.CLAIM);
         runCluster(SECOND, 22L);
         runCluster(FOUNDER);
 
         assertThat(getRelation(22, FOUNDER, NOW_MILLIS - 1)).isEqualTo(Relation.CONTESTED);
         assertThat(getRelation(22, FOUNDER, NOW_MILLIS)).isEqualTo(Relation.UNRELATED);
-        assertThat(getRelation(22, SECOND, 0)).isEqualTo(Relation.APPLICABLE);
+        assertThat(getRelation(22, SECOND, 0)).isEqualTo(Relation.LATER);
+        assertThat(getRelation(SECOND, 22, 0)).isEqualTo(Relation.UNRELATED);
         assertThat(getRelation(FOUNDER, 22, 0)).isEqualTo(Relation.UNRELATED);
     }
 
@@ -62,7 +64,7 @@ class DataSetClaimsTest {
         runCluster(FOUNDER);
         restoreCluster(SECOND, Kind.TAKEOVER);
         runCluster(FOUNDER);
-        assertThat(getRelation(SECOND, FOUNDER, 0)).isEqualTo(Relation.APPLICABLE);
+        assertThat(getRelation(SECOND, FOUNDER, 0)).isEqualTo(Relation.LATER);
         assertThat(getRelation(FOUNDER, SECOND, 0)).isEqualTo(Relation.UNRELATED);
         assertThat(selectPrunableIds(SECOND)).containsOnly(FOUNDER, SECOND);
         assertThat(selectPrunableIds(FOUNDER)).containsOnly(FOUNDER);
@@ -82,9 +84,9 @@ class DataSetClaimsTest {
         runCluster(THIRD);
         runCluster(SECOND);
 
-        assertThat(getRelation(SECOND, THIRD, 0)).isEqualTo(Relation.APPLICABLE);
-        assertThat(getRelation(THIRD, SECOND, 0)).isEqualTo(Relation.APPLICABLE);
-        assertThat(getRelation(FOUNDER, SECOND, 0)).isEqualTo(Relation.APPLICABLE);
+        assertThat(getRelation(SECOND, THIRD, 0)).isEqualTo(Relation.UNORDERED);
+        assertThat(getRelation(THIRD, SECOND, 0)).isEqualTo(Relation.UNORDERED);
+        assertThat(getRelation(FOUNDER, SECOND, 0)).isEqualTo(Relation.UNORDERED);
     }
 
     private void runCluster(Long... lineage) {

@@ -42,20 +42,32 @@ class ErasureArchiveTest {
     void pruningKeepsWhatTheOldestBackupNeedsAndRefusesOlderOnes() throws IOException {
         archive.startRecord(10 * DAY_MILLIS);
         for (long day = 10; day < 15; day++) {
-            archive.writeFile(createFile(CLUSTER_ID, day * DAY_MILLIS, day, Erasure.Kind.DELETE, IdSet.of(day)));
+            writeDeletion(CLUSTER_ID, day * DAY_MILLIS, day, day);
         }
-        archive.verifyFiles(createManifest(10, 0), false);
+        archive.readChain(createManifest(10, 9), false);
 
         assertThat(archive.pruneFiles(13 * DAY_MILLIS)).isEqualTo(2);
 
-        assertThat(archive.readFiles(0))
+        assertThat(archive.readChain(createManifest(10, 9), true).listFiles())
                 .map(file -> file.writtenAtMillis() / DAY_MILLIS)
                 .containsExactlyInAnyOrder(12L, 13L, 14L);
-        archive.verifyFiles(createManifest(13, 0), false);
-        assertThatIOException()
-                .isThrownBy(() -> archive.verifyFiles(createManifest(10, 0), false))
-                .withMessageContaining("does not reach back");
-        archive.verifyFiles(createManifest(10, 0), true);
+        archive.readChain(createManifest(13, 12), false);
+        assertRefusal(createManifest(10, 9), "does not reach back");
+    }
+
+    @Test
+    void startOfAnOlderCopyDoesNotHideThePruning() throws IOException {
+        archive.startRecord(10 * DAY_MILLIS);
+        writeDeletion(CLUSTER_ID, 10 * DAY_MILLIS, 1, 7);
+        assertThat(archive.pruneFiles(13 * DAY_MILLIS)).isOne();
+
+        Files.createFile(root.resolve("_erasures/0000000000000001/" + 10 * DAY_MILLIS + "-start"));
+
+        assertRefusal(createManifest(10, 0), "does not reach back");
+        // The clock that has pruned was ahead.
+        archive.startRecord(12 * DAY_MILLIS);
+        archive.readChain(createManifest(12, 1), false);
+        assertRefusal(createManifest(10, 0), "does not reach back");
     }
 
     @Test
@@ -63,46 +75,116 @@ class ErasureArchiveTest {
         archive.startRecord(0);
         archive.writeFile(createFile(CLUSTER_ID, DAY_MILLIS, 8, Erasure.Kind.GAP, IdSet.EMPTY));
 
-        archive.verifyFiles(createManifest(1, 8), false);
-        assertThatIOException()
-                .isThrownBy(() -> archive.verifyFiles(createManifest(1, 7), false))
-                .withMessageContaining("--allow-missing-erasures");
+        archive.readChain(createManifest(1, 8), false);
+        assertRefusal(createManifest(1, 7), "never reached");
     }
 
     @Test
-    void refusesADamagedFileEvenIfGapsAreAllowed() throws IOException {
-        archive.writeFile(createFile(CLUSTER_ID, DAY_MILLIS, 1, Erasure.Kind.DELETE, IdSet.of(1)));
+    void refusesAHoleInOneHalfOfASplit() throws IOException {
+        archive.startRecord(0);
+        writeDeletion(CLUSTER_ID, DAY_MILLIS, 1, 7);
+        IdInterval right = new IdInterval(1 << 16, Long.MAX_VALUE);
+        writePart(new IdInterval(0, (1 << 16) - 1), 2);
+        writePart(right, 3);
+        assertRefusal(createManifest(1, 0), "erasure 2 of cluster 5 for the IDs from 65536 is missing");
+
+        writePart(right, 2);
+
+        archive.readChain(createManifest(1, 0), false);
+    }
+
+    @Test
+    void chainContinuesThroughARecoveryAndARestoreWhateverTheirClocks() throws IOException {
+        archive.startRecord(0);
+        archive.writeClaim(new DataSetClaims.Entry(0, CLUSTER_ID, 0, CLUSTER_ID, DataSetClaims.Kind.CLAIM));
+        archive.writeClaim(new DataSetClaims.Entry(0, CLUSTER_ID, 1, 6, DataSetClaims.Kind.CLAIM));
+        archive.writeClaim(new DataSetClaims.Entry(1, 7, 0, 7, DataSetClaims.Kind.TAKEOVER));
+        writeDeletion(6, 1, 9, 2);
+        assertRefusal(createManifest(1, 7), "erasure 8 of cluster 6");
+        writeDeletion(CLUSTER_ID, DAY_MILLIS, 8, 1);
+        writeDeletion(7, 1, 2, 4);
+        assertRefusal(createManifest(1, 7), "erasure 1 of cluster 7");
+
+        writeDeletion(7, 1, 1, 3);
+
+        assertThat(filterUsers(archive.readChain(createManifest(1, 7), false), IdSet.of(1, 2, 3, 4, 5)))
+                .isEqualTo(IdSet.of(5));
+    }
+
+    @Test
+    void findsTheErasureOfANodeWhoseClockIsBehind() throws IOException {
+        archive.startRecord(5 * DAY_MILLIS);
+        writeDeletion(CLUSTER_ID, DAY_MILLIS, 8, 1);
+
+        assertThat(filterUsers(archive.readChain(createManifest(5, 7), false), IdSet.of(1, 2))).isEqualTo(IdSet.of(2));
+    }
+
+    @Test
+    void refusesASequenceThatOlderDisksHaveRepeated() throws IOException {
+        archive.startRecord(0);
+        writeDeletion(CLUSTER_ID, 0, 1, 7);
+        writeDeletion(CLUSTER_ID, 5 * DAY_MILLIS, 1, 7);
+        archive.readChain(createManifest(5, 1), false);
+
+        writeDeletion(CLUSTER_ID, 9 * DAY_MILLIS, 1, 8);
+
+        assertRefusal(createManifest(9, 1), "older disks");
+        archive.readChain(createManifest(10, 1), false);
+    }
+
+    @Test
+    void writesNothingIntoAnEmptyMountPoint() {
+        assertThatIOException().isThrownBy(() -> writeDeletion(CLUSTER_ID, 0, 1, 7));
+
+        assertThat(root).isEmptyDirectory();
+    }
+
+    @Test
+    void damagedFileIsAGap() throws IOException {
+        archive.startRecord(0);
+        writeDeletion(CLUSTER_ID, DAY_MILLIS, 8, 1);
         try (Stream<Path> files = Files.walk(root)) {
-            Path file = files.filter(Files::isRegularFile).findFirst().orElseThrow();
+            Path file = files.filter(path -> path.toString().endsWith(".erasures")).findFirst().orElseThrow();
             byte[] bytes = Files.readAllBytes(file);
             bytes[20] ^= 1;
             Files.write(file, bytes);
         }
+        assertRefusal(createManifest(1, 7), "is damaged");
+        writeDeletion(CLUSTER_ID, DAY_MILLIS, 9, 2);
 
-        assertThatIOException()
-                .isThrownBy(() -> archive.verifyFiles(createManifest(1, 0), true))
-                .withMessageContaining("is damaged");
+        assertThat(filterUsers(archive.readChain(createManifest(1, 7), true), IdSet.of(1, 2))).isEqualTo(IdSet.of(1));
+    }
+
+    @Test
+    void backupWithoutAClusterIsRefusedOnceAnotherDataSetHasErasures() throws IOException {
+        Manifest current = createManifest(1, 0);
+        Manifest manifest = new Manifest(3, "id", current.createdAt(), new Manifest.Origin(2, Manifest.Origin.UNKNOWN_CLUSTER, DAY_MILLIS), IdType.INTEGER, current.files(), null, List.of());
+        ErasureArchive upgraded = archive;
+        upgraded.startRecord(2 * DAY_MILLIS);
+        archive = new ErasureArchive(new DirectoryStorage(root), 2);
+        archive.readChain(manifest, false);
+
+        upgraded.writeFile(createFile(CLUSTER_ID, 2 * DAY_MILLIS, 1, Erasure.Kind.DELETE, IdSet.of(1)));
+
+        assertRefusal(manifest, "0.3.0");
     }
 
     @Test
     void erasuresOfAContestedClusterRefuseTheRestoreOrAreOmitted() throws IOException {
         archive.startRecord(0);
-        archive.writeClaim(new DataSetClaims.Entry(1, 6, 6, DataSetClaims.Kind.CLAIM));
-        archive.writeFile(createFile(6, 2 * DAY_MILLIS, 1, Erasure.Kind.DELETE, IdSet.of(1)));
-        Manifest manifest = createManifest(1, 0);
-        assertThat(archive.readApplicableFiles(manifest.origin())).hasSize(1);
+        archive.writeClaim(new DataSetClaims.Entry(1, 6, 0, 6, DataSetClaims.Kind.CLAIM));
+        writeDeletion(6, 2 * DAY_MILLIS, 1, 1);
+        Manifest manifest = createManifest(1, 7);
+        assertThat(filterUsers(archive.readChain(manifest, false), IdSet.of(1, 2))).isEqualTo(IdSet.of(2));
 
-        archive.writeClaim(new DataSetClaims.Entry(1, 6, 3 * DAY_MILLIS, DataSetClaims.Kind.OBJECTION));
+        archive.writeClaim(new DataSetClaims.Entry(1, 6, 0, 3 * DAY_MILLIS, DataSetClaims.Kind.OBJECTION));
 
-        assertThatIOException()
-                .isThrownBy(() -> archive.verifyFiles(manifest, false))
-                .withMessageContaining("test copy");
-        archive.verifyFiles(manifest, true);
-        assertThat(archive.readApplicableFiles(manifest.origin())).isEmpty();
+        assertRefusal(manifest, "test copy");
+        assertThat(filterUsers(archive.readChain(manifest, true), IdSet.of(1, 2))).isEqualTo(IdSet.of(1, 2));
     }
 
     @Test
-    void sequencesDecideInTheBackupsClusterAndClocksInAnother() {
+    void sequencesDecideInTheBackupsClusterAndClocksInOneWithoutAClaim() {
         List<ErasureFile> files = List.of(
                 createFile(CLUSTER_ID, 2 * DAY_MILLIS, 7, Erasure.Kind.DELETE, IdSet.of(1)),
                 createFile(CLUSTER_ID, 0, 8, Erasure.Kind.DELETE, IdSet.of(2)),
@@ -123,12 +205,30 @@ class ErasureArchiveTest {
                 .containsExactly(bob);
     }
 
+    private void assertRefusal(Manifest manifest, String cause) {
+        assertThatIOException()
+                .isThrownBy(() -> archive.readChain(manifest, false))
+                .withMessageContainingAll(cause, "--allow-missing-erasures");
+    }
+
+    private void writeDeletion(long clusterId, long millis, long sequence, long userId) throws IOException {
+        archive.writeFile(createFile(clusterId, millis, sequence, Erasure.Kind.DELETE, IdSet.of(userId)));
+    }
+
+    private void writePart(IdInterval interval, long sequence) throws IOException {
+        Erasure erasure = new Erasure(sequence, Erasure.Kind.DELETE, IdSet.of(interval.firstId()).toBytes(), Map.of());
+        archive.writeFile(new ErasureFile(1, CLUSTER_ID, DAY_MILLIS, List.of(new ErasureFile.Part(interval, List.of(erasure)))));
+    }
+
     private static IdSet filterUsers(List<ErasureFile> files, IdSet userIds) {
+        return filterUsers(new ErasureChain(files, createManifest(1, 7).origin()), userIds);
+    }
+
+    private static IdSet filterUsers(ErasureChain chain, IdSet userIds) {
         UpdateBatch batch = new UpdateBatch.Builder()
                 .append(UpdateBatch.Kind.ADD, "a", userIds)
                 .build();
-        UpdateBatch.Cursor update = new LaterErasures(
-                        files, createManifest(1, 7).origin(), IdInterval.ALL, 7, List.of())
+        UpdateBatch.Cursor update = new LaterErasures(chain, IdInterval.ALL, 7, List.of())
                 .filterBatch(batch)
                 .openCursor();
         assertThat(update.next()).isTrue();

@@ -14,6 +14,7 @@ import io.orthant.client.api.StreamChange;
 import io.orthant.client.api.StreamsResponse;
 import io.orthant.client.api.Update;
 import io.orthant.raft.Member;
+import io.orthant.server.backup.ErasureChain;
 import io.orthant.server.backup.ErasureFile;
 import io.orthant.server.backup.ErasureShipper;
 import io.orthant.server.backup.LaterErasures;
@@ -167,11 +168,7 @@ final class ErasureRun {
 
     boolean hasGap(Backup backup) {
         return backup.files.stream()
-                .anyMatch(file -> LaterErasures.hasGap(
-                        archive,
-                        backup.origin,
-                        file.interval,
-                        file.header.erasures().getLastSequence()));
+                .anyMatch(file -> new ErasureChain(archive, backup.origin).findDefect(file.interval, file.header.erasures().getLastSequence()) != null);
     }
 
     /** Requests are in flight, so some erasures are in the backup and still pending. */
@@ -204,7 +201,7 @@ final class ErasureRun {
             for (BackupFile file : backup.files) {
                 long lastSequence = file.header.erasures().getLastSequence();
                 RangeLoader loader = new RangeLoader(
-                        new LaterErasures(archive, backup.origin, file.interval, lastSequence, file.header.positions()), steps::add);
+                        new LaterErasures(new ErasureChain(archive, backup.origin), file.interval, lastSequence, file.header.positions()), steps::add);
                 for (UpdateBatch batch : file.batches) {
                     loader.loadBatch(batch);
                 }
