@@ -278,14 +278,17 @@ public final class BackupCoordinator {
 
     /** Makes every range record its erasures from before its version is pinned. */
     private Manifest.Origin startErasureRecord(long startMillis) throws IOException {
-        long storedId = DataSetKey.resolveDataSetId(view, 
-                writes.changeErasures(ErasureLog.Step.READ_DATA_SET, 0, STEP_TIMEOUT).join());
+        long storedId = DataSetKey.resolveDataSetId(
+                view,
+                writes.changeErasures(ErasureLog.Step.READ_DATA_SET, 0, STEP_TIMEOUT)
+                        .join());
         Manifest.Origin origin = new Manifest.Origin(chooseDataSetId(storedId, view), view.getClusterId(), startMillis);
         // An empty mount point must not receive erasures, so a new location gets them only once the other nodes see it.
         if (storedId == ErasureLog.NO_DATA_SET || openArchive(storedId).exists()) {
             recordBackup(origin);
         }
-        writes.changeErasures(ErasureLog.Step.SET_DATA_SET, origin.dataSetId(), STEP_TIMEOUT).join();
+        writes.changeErasures(ErasureLog.Step.SET_DATA_SET, origin.dataSetId(), STEP_TIMEOUT)
+                .join();
         return origin;
     }
 
@@ -363,7 +366,9 @@ public final class BackupCoordinator {
 
     /** Returns the number of erasure files since the backup. */
     private int verifyErasures(Manifest manifest, boolean allowsGaps) throws IOException {
-        return openArchive(manifest.origin().dataSetId()).readChain(manifest, allowsGaps).countLaterFiles();
+        return openArchive(manifest.origin().dataSetId())
+                .readChain(manifest, allowsGaps)
+                .countLaterFiles();
     }
 
     private ErasureArchive openArchive(long dataSetId) {
@@ -506,8 +511,8 @@ public final class BackupCoordinator {
             return runOnOwnThread(() -> {
                 prepareRanges(name, manifest);
                 Manifest.Origin origin = options.skipsErasures() ? null : manifest.origin();
-                ContentCounts loaded = Manifest.sumCounts(
-                        processFiles(name, manifest, failedNodeIds, file -> new RestoreTask(file, epoch, origin, erasureFileCount)));
+                ContentCounts loaded = Manifest.sumCounts(processFiles(
+                        name, manifest, failedNodeIds, file -> new RestoreTask(file, epoch, origin, erasureFileCount)));
                 long dataSetId = options.startsNewDataSet()
                         ? ErasureLog.NO_DATA_SET
                         : manifest.origin().dataSetId();

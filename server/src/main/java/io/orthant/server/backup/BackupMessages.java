@@ -30,7 +30,12 @@ public final class BackupMessages {
      * @param origin null ignores the erasures since the backup
      * @param erasureFileCount the files since the backup that the coordinator has verified; null from release 0.4.0
      */
-    public record RestoreTask(FileEntry file, long epoch, Manifest.@Nullable Origin origin, @OptionalField(1) @Nullable Integer erasureFileCount) implements Task {}
+    public record RestoreTask(
+            FileEntry file,
+            long epoch,
+            Manifest.@Nullable Origin origin,
+            @OptionalField(1) @Nullable Integer erasureFileCount)
+            implements Task {}
 
     /** Checks that the receiving node sees a file of a new backup. */
     public record LocateTask(FileEntry file) implements Task {}

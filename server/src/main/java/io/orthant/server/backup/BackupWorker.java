@@ -344,7 +344,8 @@ final class BackupWorker {
         ErasureFiles cached = erasureFiles;
         if (cached == null || cached.epoch != task.epoch()) {
             Manifest manifest = directory.readManifest();
-            ErasureArchive archive = new ErasureArchive(BackupDirectory.requireStorage(storage), manifest.origin().dataSetId());
+            ErasureArchive archive = new ErasureArchive(
+                    BackupDirectory.requireStorage(storage), manifest.origin().dataSetId());
             cached = new ErasureFiles(task.epoch(), archive.readChain(manifest, true));
             int fileCount = cached.chain.countLaterFiles();
             if (fileCount < Objects.requireNonNullElse(task.erasureFileCount(), 0)) {

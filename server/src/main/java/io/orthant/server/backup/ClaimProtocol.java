@@ -43,7 +43,12 @@ final class ClaimProtocol {
     /** That of the previous poll, so that a lasting problem is logged once. */
     private volatile String lastWarning = "";
 
-    ClaimProtocol(EventLoop loop, LocalReplicas replicas, ClusterView view, DataSetKey dataSetKey, @Nullable Storage storage) {
+    ClaimProtocol(
+            EventLoop loop,
+            LocalReplicas replicas,
+            ClusterView view,
+            DataSetKey dataSetKey,
+            @Nullable Storage storage) {
         this.dataSetKey = dataSetKey;
         this.loop = loop;
         this.replicas = replicas;

@@ -64,7 +64,8 @@ record DataSetClaims(List<Entry> entries) {
                 .map(name -> new Entry(
                         Long.parseLong(name.group(1)),
                         HexFormat.fromHexDigitsToLong(name.group(2)),
-                        Integer.parseInt(name.group(3)), HexFormat.fromHexDigitsToLong(name.group(4)),
+                        Integer.parseInt(name.group(3)),
+                        HexFormat.fromHexDigitsToLong(name.group(4)),
                         Kind.valueOf(name.group(5).toUpperCase(Locale.ROOT))))
                 .toList());
     }
@@ -135,7 +136,9 @@ record DataSetClaims(List<Entry> entries) {
         if (objection != null) {
             return objection.value <= origin.startedAtMillis() ? Relation.UNRELATED : Relation.CONTESTED;
         }
-        return !originClaims.isEmpty() && isPredecessor(originClaims.getLast(), claim) ? Relation.LATER : Relation.UNORDERED;
+        return !originClaims.isEmpty() && isPredecessor(originClaims.getLast(), claim)
+                ? Relation.LATER
+                : Relation.UNORDERED;
     }
 
     /** Ascends with each restore and recovery, and is 0 for a cluster without a claim. */
@@ -149,7 +152,8 @@ record DataSetClaims(List<Entry> entries) {
         List<Entry> claims = listClaims(clusterId);
         return streamClaims()
                 .filter(other -> claims.stream()
-                        .anyMatch(claim -> other.foundingId == claim.foundingId && other.recoveryCount < claim.recoveryCount))
+                        .anyMatch(claim ->
+                                other.foundingId == claim.foundingId && other.recoveryCount < claim.recoveryCount))
                 .map(Entry::value)
                 .toList();
     }

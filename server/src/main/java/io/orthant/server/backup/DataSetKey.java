@@ -14,7 +14,8 @@ record DataSetKey(ClusterView view, ClusterAdmin admin) {
 
     /** Returns {@code storedId}, which a range has, unless that range has lost it. */
     static long resolveDataSetId(ClusterView view, long storedId) {
-        String text = storedId != ErasureLog.NO_DATA_SET || view.getPreviousClusterIds().isEmpty()
+        String text = storedId != ErasureLog.NO_DATA_SET
+                        || view.getPreviousClusterIds().isEmpty()
                 ? null
                 : view.getMetadata().get(METADATA_KEY);
         return text == null ? storedId : Long.parseLong(text);
@@ -22,7 +23,9 @@ record DataSetKey(ClusterView view, ClusterAdmin admin) {
 
     /** It blocks for a few seconds at most, and ignores a failure: backups must work without the controller, and it is called again. */
     void storeDataSetId(long dataSetId) {
-        updateKey(dataSetId, SettingsBackup.CONTROLLER_TIMEOUT).handle((_, _) -> true).join();
+        updateKey(dataSetId, SettingsBackup.CONTROLLER_TIMEOUT)
+                .handle((_, _) -> true)
+                .join();
     }
 
     /** For a restore, which may end the cluster's data set. It blocks, and needs the controller only if the cluster had another one. */

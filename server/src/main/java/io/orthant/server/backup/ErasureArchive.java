@@ -114,7 +114,8 @@ final class ErasureArchive {
         ErasureChain recent = new ErasureChain(readFiles(recentNames, damagedNames::add), origin, claims);
         ErasureChain chain = recent;
         if (findDefect(recent, manifest) != null
-                || manifest.files().stream().anyMatch(file -> recent.needsOlderFiles(file.toInterval(), file.erasureSequence()))) {
+                || manifest.files().stream()
+                        .anyMatch(file -> recent.needsOlderFiles(file.toInterval(), file.erasureSequence()))) {
             // A listing can miss a file that is being written, and release 0.4.0 names files by its own clock.
             List<String> otherNames = new ArrayList<>(selectNames(listNames(), FILE_SUFFIX, _ -> true));
             otherNames.removeAll(Set.copyOf(recentNames));
@@ -131,12 +132,14 @@ final class ErasureArchive {
     /** Deletes the files that no backup from {@code oldestStartMillis} on needs, and returns their number. */
     int pruneFiles(long oldestStartMillis) throws IOException {
         List<String> names = listNames();
-        List<String> expired = new ArrayList<>(selectNames(names, "", millis -> millis < oldestStartMillis - CLOCK_MARGIN_MILLIS));
+        List<String> expired =
+                new ArrayList<>(selectNames(names, "", millis -> millis < oldestStartMillis - CLOCK_MARGIN_MILLIS));
         expired.removeIf(name -> name.endsWith(START_SUFFIX) || name.endsWith(PRUNED_SUFFIX));
         if (expired.isEmpty()) {
             return 0;
         }
-        // A backup that was moved away and returns must not find a marker of its time without the files. Release 0.4.0 knows only the start.
+        // A backup that was moved away and returns must not find a marker of its time without the files. Release 0.4.0
+        // knows only the start.
         writeMarker(path, oldestStartMillis, PRUNED_SUFFIX);
         List<String> oldStarts = selectNames(names, START_SUFFIX, millis -> millis < oldestStartMillis);
         if (!oldStarts.isEmpty()) {
@@ -153,15 +156,18 @@ final class ErasureArchive {
         return storage + "/" + path;
     }
 
-    private void requireWholeChain(ErasureChain chain, Manifest manifest, List<String> names, @Nullable String damagedName)
+    private void requireWholeChain(
+            ErasureChain chain, Manifest manifest, List<String> names, @Nullable String damagedName)
             throws IOException {
         Manifest.Origin origin = manifest.origin();
         String remedy = "pass --allow-missing-erasures and repeat the erasures since " + manifest.createdAt();
         if (origin.clusterId() == Manifest.Origin.UNKNOWN_CLUSTER) {
             String otherPath = findOtherDataSet(origin.startedAtMillis());
             if (otherPath != null) {
-                throw new IOException("the backup is from release 0.3.0 or earlier, and does not say whether the erasures in "
-                        + storage + "/" + otherPath + " are its cluster's. Restore a later backup, or " + remedy);
+                throw new IOException(
+                        "the backup is from release 0.3.0 or earlier, and does not say whether the erasures in "
+                                + storage + "/" + otherPath + " are its cluster's. Restore a later backup, or "
+                                + remedy);
             }
         } else if (streamTimes(names, START_SUFFIX).noneMatch(millis -> millis <= origin.startedAtMillis())
                 || streamTimes(names, PRUNED_SUFFIX).anyMatch(millis -> millis > origin.startedAtMillis())) {
@@ -175,7 +181,8 @@ final class ErasureArchive {
                     + " has run again. If it was a test copy, pass --allow-missing-erasures, which omits its"
                     + " erasures. If it was production, delete its .objection file in " + storage + "/" + claimsPath);
         }
-        String defect = damagedName == null ? findDefect(chain, manifest) : "file " + this + "/" + damagedName + " is damaged";
+        String defect =
+                damagedName == null ? findDefect(chain, manifest) : "file " + this + "/" + damagedName + " is damaged";
         if (defect != null) {
             throw new IOException(defect + ", so erased users could return. Restore a later backup, or " + remedy);
         }
@@ -209,7 +216,8 @@ final class ErasureArchive {
         AtomicInteger nextIndex = new AtomicInteger();
         List<CompletableFuture<List<ErasureFile>>> readers = new ArrayList<>();
         while (readers.size() < Math.min(READER_COUNT, names.size())) {
-            readers.add(CompletableFuture.supplyAsync(() -> readShare(names, nextIndex, onDamage), Thread::startVirtualThread));
+            readers.add(CompletableFuture.supplyAsync(
+                    () -> readShare(names, nextIndex, onDamage), Thread::startVirtualThread));
         }
         try {
             return readers.stream()

@@ -8,6 +8,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
@@ -186,8 +187,11 @@ public final class ErasureChain {
 
     private static boolean differs(Link first, Link second, long sequence) {
         IdInterval shared = first.interval.intersect(second.interval);
-        Erasure left = first.erasures.get((int) (sequence - first.getFirstSequence())).clipTo(shared);
-        Erasure right = second.erasures.get((int) (sequence - second.getFirstSequence())).clipTo(shared);
+        Erasure left =
+                first.erasures.get((int) (sequence - first.getFirstSequence())).clipTo(shared);
+        Erasure right = second.erasures
+                .get((int) (sequence - second.getFirstSequence()))
+                .clipTo(shared);
         return left.kind() != Erasure.Kind.GAP
                 && right.kind() != Erasure.Kind.GAP
                 && (left.kind() != right.kind() || !left.getIds().equals(right.getIds()));
@@ -200,8 +204,8 @@ public final class ErasureChain {
     }
 
     /** Returns the first ID of each part of {@code interval} in which the same links hold. */
-    private static TreeSet<Long> listBounds(List<Link> links, IdInterval interval) {
-        TreeSet<Long> bounds = new TreeSet<>(List.of(interval.firstId()));
+    private static Set<Long> listBounds(List<Link> links, IdInterval interval) {
+        Set<Long> bounds = new TreeSet<>(List.of(interval.firstId()));
         for (Link link : links) {
             bounds.add(Math.max(interval.firstId(), link.interval.firstId()));
             if (link.interval.lastId() < interval.lastId()) {

@@ -102,7 +102,8 @@ public final class ErasureShipper {
         List<CompletableFuture<?>> writes = new ArrayList<>();
         partsByDataSetId.forEach((dataSetId, parts) -> {
             if (writer != null) {
-                writes.add(writer.apply(new ErasureFile(dataSetId, view.getClusterId(), loop.getWallClockMillis(), parts)));
+                writes.add(writer.apply(
+                        new ErasureFile(dataSetId, view.getClusterId(), loop.getWallClockMillis(), parts)));
             }
         });
         return CompletableFuture.allOf(writes.toArray(CompletableFuture<?>[]::new));
@@ -112,7 +113,9 @@ public final class ErasureShipper {
     private void updateLogs() {
         for (LocalReplica replica : replicas.getReplicas()) {
             IdInterval interval = replica.getDescriptor().interval();
-            if (!replica.isLeader() || interval.isEmpty() || !replica.getView().attributes().fence().isOpen()) {
+            if (!replica.isLeader()
+                    || interval.isEmpty()
+                    || !replica.getView().attributes().fence().isOpen()) {
                 continue;
             }
             ErasureLog log = getLedLog(replica);
@@ -120,7 +123,9 @@ public final class ErasureShipper {
             Operation operation;
             if (dataSetId != log.getDataSetId()) {
                 operation = new Operation.ChangeErasures(ErasureLog.Step.SET_DATA_SET, dataSetId);
-            } else if (dataSetId != ErasureLog.NO_DATA_SET && !log.recordsSources() && view.getFeatureVersion() >= Release.SECOND_FEATURE_VERSION) {
+            } else if (dataSetId != ErasureLog.NO_DATA_SET
+                    && !log.recordsSources()
+                    && view.getFeatureVersion() >= Release.SECOND_FEATURE_VERSION) {
                 operation = new Operation.ChangeErasures(ErasureLog.Step.RECORD_SOURCES, 0);
             } else {
                 continue;

@@ -36,10 +36,12 @@ public final class LaterErasures {
     private static final int MAX_SUPPRESSION_SIZE = 4096;
 
     /** @param offsets those of all streams */
-    private record Entry(long clusterId, long sequence, Erasure.Kind kind, IdSet ids, IdSet digests, Map<String, Long> offsets) {}
+    private record Entry(
+            long clusterId, long sequence, Erasure.Kind kind, IdSet ids, IdSet digests, Map<String, Long> offsets) {}
 
     /** An erasure that was recorded after the backup, maybe by a replay. */
-    private record Candidate(long clusterId, Erasure whole, @Nullable ErasureSource source, Map<String, Long> offsets) {
+    private record Candidate(
+            long clusterId, Erasure whole, @Nullable ErasureSource source, Map<String, Long> offsets) {
         Entry createEntry(IdInterval interval, ReplayedErasures replayed) {
             Erasure erasure = whole.clipTo(interval);
             IdSet ids = source == null ? erasure.getIds() : replayed.omitIncludedUsers(erasure, source);
@@ -56,8 +58,7 @@ public final class LaterErasures {
      * @param lastSequence that of the version in the backup's file of {@code interval}
      * @param positions those of that version's streams
      */
-    public LaterErasures(
-            ErasureChain chain, IdInterval interval, long lastSequence, List<StreamSegment> positions) {
+    public LaterErasures(ErasureChain chain, IdInterval interval, long lastSequence, List<StreamSegment> positions) {
         ReplayedErasures replayed = new ReplayedErasures(positions);
         List<Candidate> candidates = new ArrayList<>();
         Map<Long, Long> firstMillisByClusterId = new HashMap<>();
@@ -74,7 +75,8 @@ public final class LaterErasures {
         }
         candidates.forEach(candidate -> entries.add(candidate.createEntry(interval, replayed)));
         Map<Long, Long> ranksByClusterId = new HashMap<>();
-        entries.sort(Comparator.<Entry>comparingLong(entry -> ranksByClusterId.computeIfAbsent(entry.clusterId, chain::getRank))
+        entries.sort(Comparator.<Entry>comparingLong(
+                        entry -> ranksByClusterId.computeIfAbsent(entry.clusterId, chain::getRank))
                 .thenComparingLong(entry -> firstMillisByClusterId.getOrDefault(entry.clusterId, 0L))
                 .thenComparingLong(Entry::clusterId)
                 .thenComparingLong(Entry::sequence));
@@ -114,7 +116,8 @@ public final class LaterErasures {
         TreeSet<String> replayedStreams = new TreeSet<>();
         List<Entry> fenced = new ArrayList<>();
         for (Entry entry : entries) {
-            List<String> streams = entry.offsets.keySet().stream().filter(ErasureSource::isStream)
+            List<String> streams = entry.offsets.keySet().stream()
+                    .filter(ErasureSource::isStream)
                     .filter(stream -> entry.offsets.getOrDefault(stream, 0L) > restoredOffsets.getOrDefault(stream, 0L))
                     .toList();
             if (!streams.isEmpty() && !entry.digests.isEmpty()) {

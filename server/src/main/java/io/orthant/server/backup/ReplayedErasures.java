@@ -11,8 +11,8 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Collectors;
 import java.util.TreeSet;
+import java.util.stream.Collectors;
 
 /**
  * Recognizes the erasures from a stream that one file of a backup includes, although a replay has recorded them again after it.
@@ -34,7 +34,9 @@ final class ReplayedErasures {
     /** Must be called for each known erasure from a stream, earlier or later than the backup, before {@link #omitIncludedUsers}. */
     void addErasure(Erasure erasure, ErasureSource source) {
         if (source.endOffset() <= getPositions(source).getMaxOffset()) {
-            candidatesByStream.computeIfAbsent(source.stream(), _ -> new ArrayList<>()).add(new Candidate(erasure, source));
+            candidatesByStream
+                    .computeIfAbsent(source.stream(), _ -> new ArrayList<>())
+                    .add(new Candidate(erasure, source));
         }
     }
 

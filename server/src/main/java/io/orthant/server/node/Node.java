@@ -40,8 +40,10 @@ import java.util.Deque;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.function.IntConsumer;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -69,6 +71,9 @@ public final class Node implements AutoCloseable {
 
     /** Covers 3 s of a voter's silence and two configuration changes on a busy disk. The whole stop must fit in 10 s. */
     private static final long DEMOTION_TIMEOUT_MILLIS = 7_000;
+
+    /** For one small file in the backup location, and only if erasures are pending. */
+    private static final long FLUSH_TIMEOUT_MILLIS = 2_000;
 
     /** Enough for counts and updates. Exports and imports can take minutes, and the clients repeat them elsewhere. */
     private static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(2);
@@ -137,7 +142,7 @@ public final class Node implements AutoCloseable {
         closed.await();
     }
 
-    /** Stops the node. Nothing needs flushing: whatever it has acknowledged is durable. */
+    /** Stops the node. Whatever it has acknowledged is durable. */
     @Override
     public synchronized void close() {
         closeResources();
@@ -289,6 +294,11 @@ public final class Node implements AutoCloseable {
                 loop.discardTasks();
                 isClosing = true;
             });
+            addResource(() -> {
+                if (!isReopening) {
+                    flushErasures(loop, backups);
+                }
+            });
             addResource(() -> drainRequests(httpServer));
             addResource(() -> {
                 // A node that a recovery has frozen leads nothing, and hears no reply.
@@ -322,6 +332,23 @@ public final class Node implements AutoCloseable {
             LOG.info("Stopping after the transfer of all leaderships");
         } else {
             LOG.info("Stopping with leaderships that no voter took within {} ms", TRANSFER_TIMEOUT_MILLIS);
+        }
+    }
+
+    /** The same task ends the loop, so that the node acknowledges no later erasure. */
+    private static void flushErasures(NettyEventLoop loop, BackupCoordinator backups) throws InterruptedException {
+        try {
+            CompletableFuture.supplyAsync(
+                            () -> {
+                                loop.discardTasks();
+                                return backups.flushErasures();
+                            },
+                            loop)
+                    .thenCompose(write -> write)
+                    .get(FLUSH_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS);
+        } catch (ExecutionException | TimeoutException e) {
+            LOG.warn(
+                    "Stopping with erasures that the backup location may lack; the ranges keep them: {}", e.toString());
         }
     }
 

@@ -116,7 +116,8 @@ class ErasureArchiveTest {
         archive.startRecord(5 * DAY_MILLIS);
         writeDeletion(CLUSTER_ID, DAY_MILLIS, 8, 1);
 
-        assertThat(filterUsers(archive.readChain(createManifest(5, 7), false), IdSet.of(1, 2))).isEqualTo(IdSet.of(2));
+        assertThat(filterUsers(archive.readChain(createManifest(5, 7), false), IdSet.of(1, 2)))
+                .isEqualTo(IdSet.of(2));
     }
 
     @Test
@@ -144,7 +145,9 @@ class ErasureArchiveTest {
         archive.startRecord(0);
         writeDeletion(CLUSTER_ID, DAY_MILLIS, 8, 1);
         try (Stream<Path> files = Files.walk(root)) {
-            Path file = files.filter(path -> path.toString().endsWith(".erasures")).findFirst().orElseThrow();
+            Path file = files.filter(path -> path.toString().endsWith(".erasures"))
+                    .findFirst()
+                    .orElseThrow();
             byte[] bytes = Files.readAllBytes(file);
             bytes[20] ^= 1;
             Files.write(file, bytes);
@@ -152,13 +155,22 @@ class ErasureArchiveTest {
         assertRefusal(createManifest(1, 7), "is damaged");
         writeDeletion(CLUSTER_ID, DAY_MILLIS, 9, 2);
 
-        assertThat(filterUsers(archive.readChain(createManifest(1, 7), true), IdSet.of(1, 2))).isEqualTo(IdSet.of(1));
+        assertThat(filterUsers(archive.readChain(createManifest(1, 7), true), IdSet.of(1, 2)))
+                .isEqualTo(IdSet.of(1));
     }
 
     @Test
     void backupWithoutAClusterIsRefusedOnceAnotherDataSetHasErasures() throws IOException {
         Manifest current = createManifest(1, 0);
-        Manifest manifest = new Manifest(3, "id", current.createdAt(), new Manifest.Origin(2, Manifest.Origin.UNKNOWN_CLUSTER, DAY_MILLIS), IdType.INTEGER, current.files(), null, List.of());
+        Manifest manifest = new Manifest(
+                3,
+                "id",
+                current.createdAt(),
+                new Manifest.Origin(2, Manifest.Origin.UNKNOWN_CLUSTER, DAY_MILLIS),
+                IdType.INTEGER,
+                current.files(),
+                null,
+                List.of());
         ErasureArchive upgraded = archive;
         upgraded.startRecord(2 * DAY_MILLIS);
         archive = new ErasureArchive(new DirectoryStorage(root), 2);
@@ -175,12 +187,14 @@ class ErasureArchiveTest {
         archive.writeClaim(new DataSetClaims.Entry(1, 6, 0, 6, DataSetClaims.Kind.CLAIM));
         writeDeletion(6, 2 * DAY_MILLIS, 1, 1);
         Manifest manifest = createManifest(1, 7);
-        assertThat(filterUsers(archive.readChain(manifest, false), IdSet.of(1, 2))).isEqualTo(IdSet.of(2));
+        assertThat(filterUsers(archive.readChain(manifest, false), IdSet.of(1, 2)))
+                .isEqualTo(IdSet.of(2));
 
         archive.writeClaim(new DataSetClaims.Entry(1, 6, 0, 3 * DAY_MILLIS, DataSetClaims.Kind.OBJECTION));
 
         assertRefusal(manifest, "test copy");
-        assertThat(filterUsers(archive.readChain(manifest, true), IdSet.of(1, 2))).isEqualTo(IdSet.of(1, 2));
+        assertThat(filterUsers(archive.readChain(manifest, true), IdSet.of(1, 2)))
+                .isEqualTo(IdSet.of(1, 2));
     }
 
     @Test
@@ -216,8 +230,10 @@ class ErasureArchiveTest {
     }
 
     private void writePart(IdInterval interval, long sequence) throws IOException {
-        Erasure erasure = new Erasure(sequence, Erasure.Kind.DELETE, IdSet.of(interval.firstId()).toBytes(), Map.of());
-        archive.writeFile(new ErasureFile(1, CLUSTER_ID, DAY_MILLIS, List.of(new ErasureFile.Part(interval, List.of(erasure)))));
+        Erasure erasure = new Erasure(
+                sequence, Erasure.Kind.DELETE, IdSet.of(interval.firstId()).toBytes(), Map.of());
+        archive.writeFile(
+                new ErasureFile(1, CLUSTER_ID, DAY_MILLIS, List.of(new ErasureFile.Part(interval, List.of(erasure)))));
     }
 
     private static IdSet filterUsers(List<ErasureFile> files, IdSet userIds) {

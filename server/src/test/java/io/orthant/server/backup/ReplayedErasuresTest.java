@@ -31,8 +31,10 @@ class ReplayedErasuresTest {
         replayed.addErasure(createDeletion(2), new ErasureSource("a", 1, 20, 30));
         replayed.addErasure(createDeletion(3), new ErasureSource("a", 1, 45, 55));
 
-        assertThat(omitIncludedUsers(new ErasureSource("a", 1, 20, 99), 1, 2, 3, 4)).containsExactly(1, 3, 4);
-        assertThat(omitIncludedUsers(new ErasureSource("a", 2, 0, 20), 1, 2, 3, 4)).containsExactly(2, 3, 4);
+        assertThat(omitIncludedUsers(new ErasureSource("a", 1, 20, 99), 1, 2, 3, 4))
+                .containsExactly(1, 3, 4);
+        assertThat(omitIncludedUsers(new ErasureSource("a", 2, 0, 20), 1, 2, 3, 4))
+                .containsExactly(2, 3, 4);
     }
 
     private long[] omitIncludedUsers(ErasureSource source, long... userIds) {

@@ -111,7 +111,8 @@ final class ErasureRun {
         backups.add(createBackup());
         Set<String> expected = listPairs(backups.getLast());
 
-        for (Backup backup : List.of(backups.getFirst(), backups.get(random.nextInt(backups.size())), backups.getLast())) {
+        for (Backup backup :
+                List.of(backups.getFirst(), backups.get(random.nextInt(backups.size())), backups.getLast())) {
             restoreBackup(backup);
             waitUntilSourcesAreRecorded();
             finishConsumers();
@@ -168,7 +169,10 @@ final class ErasureRun {
 
     boolean hasGap(Backup backup) {
         return backup.files.stream()
-                .anyMatch(file -> new ErasureChain(archive, backup.origin).findDefect(file.interval, file.header.erasures().getLastSequence()) != null);
+                .anyMatch(file -> new ErasureChain(archive, backup.origin)
+                                .findDefect(
+                                        file.interval, file.header.erasures().getLastSequence())
+                        != null);
     }
 
     /** Requests are in flight, so some erasures are in the backup and still pending. */
@@ -201,7 +205,12 @@ final class ErasureRun {
             for (BackupFile file : backup.files) {
                 long lastSequence = file.header.erasures().getLastSequence();
                 RangeLoader loader = new RangeLoader(
-                        new LaterErasures(new ErasureChain(archive, backup.origin), file.interval, lastSequence, file.header.positions()), steps::add);
+                        new LaterErasures(
+                                new ErasureChain(archive, backup.origin),
+                                file.interval,
+                                lastSequence,
+                                file.header.positions()),
+                        steps::add);
                 for (UpdateBatch batch : file.batches) {
                     loader.loadBatch(batch);
                 }

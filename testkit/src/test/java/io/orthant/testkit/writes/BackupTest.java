@@ -145,6 +145,25 @@ class BackupTest {
         }
     }
 
+    /** A node pauses for a second after each file of erasures. */
+    @Test
+    void orderlyStopWritesThePendingErasures() throws IOException {
+        try (LocalCluster source = startCluster("source", 1);
+                OrthantClient client = source.createClientBuilder().build()) {
+            client.update(List.of(Update.add("a", LongStream.range(0, 100).toArray())));
+            post(client, "backup", "first");
+            LongStream.range(0, 90).forEach(client::deleteUsers);
+            source.stopNode("n1");
+        }
+
+        try (LocalCluster target = startCluster("target", 1);
+                OrthantClient client = target.createClientBuilder().build()) {
+            client.post("/v1/admin/restore", Map.of("name", "first", "take_over", true), BackupSummary.class);
+
+            assertThat(client.count("a")).isEqualTo(10);
+        }
+    }
+
     private static void setSchedule(OrthantClient client) {
         client.post(
                 "/v1/admin/backup/schedule",

@@ -34,7 +34,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ErasureLog {
     public static final long NO_DATA_SET = 0;
-    public static final ErasureLog EMPTY = new ErasureLog(NO_DATA_SET, 0, List.of(), Map.of(), 0, ReplayFilter.EMPTY, false);
+    public static final ErasureLog EMPTY =
+            new ErasureLog(NO_DATA_SET, 0, List.of(), Map.of(), 0, ReplayFilter.EMPTY, false);
 
     /** About 100,000 string IDs. Every checkpoint logs the pending erasures whole. */
     private static final long FULL_BYTES = 2 << 20;
@@ -81,7 +82,8 @@ public final class ErasureLog {
             List<Erasure> pending,
             Map<String, Long> lastOffsets,
             long pendingBytes,
-            ReplayFilter filter, boolean recordsSources) {
+            ReplayFilter filter,
+            boolean recordsSources) {
         this.dataSetId = dataSetId;
         this.lastSequence = lastSequence;
         this.pending = pending;
@@ -95,7 +97,14 @@ public final class ErasureLog {
         Record decoded = CODEC.decode(ByteBuffer.wrap(bytes));
         Stored stored = decoded instanceof StoredWithSources(Stored log) ? log : (Stored) decoded;
         ReplayFilter filter = ReplayFilter.EMPTY.withFences(stored.fences, IdInterval.ALL);
-        return new ErasureLog(stored.dataSetId, stored.lastSequence, List.of(), Map.of(), 0, filter, decoded instanceof StoredWithSources)
+        return new ErasureLog(
+                        stored.dataSetId,
+                        stored.lastSequence,
+                        List.of(),
+                        Map.of(),
+                        0,
+                        filter,
+                        decoded instanceof StoredWithSources)
                 .withPending(stored.pending);
     }
 
@@ -215,7 +224,8 @@ public final class ErasureLog {
         return switch (step) {
             case READ_DATA_SET -> this;
             case SET_DATA_SET -> withDataSetId(value);
-            case RECORD_SOURCES -> new ErasureLog(dataSetId, lastSequence, pending, lastOffsets, pendingBytes, filter, true);
+            case RECORD_SOURCES ->
+                new ErasureLog(dataSetId, lastSequence, pending, lastOffsets, pendingBytes, filter, true);
             case CONFIRM -> withPending(listPendingAfter(value));
             case DISCARD -> {
                 List<Erasure> remaining = listPendingAfter(value);
@@ -232,7 +242,8 @@ public final class ErasureLog {
      *
      * @param advance null unless the batch comes from a stream
      */
-    public ErasureLog withBatch(UpdateBatch batch, RangeStore store, StreamTable streams, @Nullable StreamChange advance) {
+    public ErasureLog withBatch(
+            UpdateBatch batch, RangeStore store, StreamTable streams, @Nullable StreamChange advance) {
         if (dataSetId == NO_DATA_SET || !hasErasure(batch)) {
             return this;
         }
@@ -245,7 +256,9 @@ public final class ErasureLog {
                 continue;
             }
             offsets.merge(segment.stream(), segment.position().offset(), Math::max);
-            if (recordsSources && !IdInterval.ofHalfOpen(segment.fromId(), segment.toId()).contains(store.getVersion().getInterval())) {
+            if (recordsSources
+                    && !IdInterval.ofHalfOpen(segment.fromId(), segment.toId())
+                            .contains(store.getVersion().getInterval())) {
                 unevenPositions.computeIfAbsent(segment.stream(), streams::getPositions);
             }
         }
@@ -264,8 +277,8 @@ public final class ErasureLog {
             if (!isErasure(update.getKind())) {
                 continue;
             }
-            for (Map.Entry<Long, IdSet> part :
-                    UserDigests.splitSet(IdSets.collect(update.getIds()), bounds).entrySet()) {
+            for (Map.Entry<Long, IdSet> part : UserDigests.splitSet(IdSets.collect(update.getIds()), bounds)
+                    .entrySet()) {
                 for (Map.Entry<String, PositionMap> stream : unevenPositions.entrySet()) {
                     Long offset = stream.getValue().getPosition(part.getKey()).offset();
                     if (!offset.equals(offsets.put(stream.getKey(), offset))) {
@@ -298,14 +311,17 @@ public final class ErasureLog {
         return switch (kind) {
             case SUPPRESS_USERS -> new Erasure(sequence, Erasure.Kind.SUPPRESS, userIds.toBytes(), offsets);
             case UNSUPPRESS_USERS -> {
-                IdSet digests = UserDigests.computeDigests(SuppressionList.selectUsers(store.getVersion(), userIds));
+                IdSet digests = IdSets.mapSlices(
+                        userIds.openCursor(),
+                        ids -> UserDigests.computeDigests(SuppressionList.selectUsers(store.getVersion(), ids)));
                 yield new Erasure(sequence, Erasure.Kind.UNSUPPRESS, digests.toBytes(), offsets);
             }
             default ->
                 new Erasure(
                         sequence,
                         Erasure.Kind.DELETE,
-                        UserDigests.computeDigests(userIds).toBytes(),
+                        IdSets.mapSlices(userIds.openCursor(), UserDigests::computeDigests)
+                                .toBytes(),
                         offsets);
         };
     }

@@ -72,7 +72,9 @@ public final class UserDigests {
             if (Objects.equals(bounds.floor(baseId), bounds.floor(baseId + (IdSet.CHUNK_SIZE - 1)))) {
                 provideBuilder.apply(baseId).addChunk(chunk);
             } else if (chunk.hasStrings()) {
-                chunk.readStrings().forEach(userId -> provideBuilder.apply(userId.getPosition()).add(userId));
+                chunk.readStrings()
+                        .forEach(userId ->
+                                provideBuilder.apply(userId.getPosition()).add(userId));
             } else {
                 chunk.forEachId(userId -> provideBuilder.apply(userId).add(userId));
             }

@@ -48,7 +48,8 @@ class ErasureLogTest {
 
     @Test
     void recordsEachUsersOwnOffsetAndTheSource() {
-        log = ErasureLog.parseText(log.applyStep(ErasureLog.Step.RECORD_SOURCES, 0).toText());
+        log = ErasureLog.parseText(
+                log.applyStep(ErasureLog.Step.RECORD_SOURCES, 0).toText());
         deleteUsers(ADVANCE, 7, 8, 9, 1 << 20);
         deleteUsers(null, 7);
 
@@ -56,7 +57,8 @@ class ErasureLogTest {
         assertThat(log.listPending())
                 .map(erasure -> {
                     offsets.putAll(erasure.changedOffsets());
-                    return List.of(erasure.getIds(), offsets.get("a"), String.valueOf(ErasureSource.findSource(offsets)));
+                    return List.of(
+                            erasure.getIds(), offsets.get("a"), String.valueOf(ErasureSource.findSource(offsets)));
                 })
                 .containsExactly(
                         List.of(IdSet.of(7), 10L, new ErasureSource("a", 1, 10, 30).toString()),
