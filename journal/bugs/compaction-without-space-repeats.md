@@ -9,3 +9,4 @@ A range's files were larger than the free space. Once its delta files reached a 
 **Fix.** Without room for a copy of its files, an ordinary checkpoint writes a delta file. A compaction that erases deleted data is still tried.
 
 **Test.** `SegmentLifecycleTest.checkpointsGoOnWithDeltaFilesIfTheDiskLacksSpaceForABaseFile`. Its first version had so little data that the disk was below the threshold for bulk writes, and failed with the fix too.
+The tester's script waits for the failing compaction, so it now ends as not staged, after 1,500 accepted updates; the 830th was refused before.
