@@ -1827,7 +1827,9 @@ components:
         prefix: { type: string, minLength: 1, description: "Required for `assign`. It starts `tag`." }
     Overflows:
       type: array
-      description: The increments that were not applied, since the sum would be out of range. Absent if there are none.
+      description: >-
+        The increments that were not applied, since the sum would be out of range. Absent if there are none. A token without the role
+        `export`, or with a minimum audience size, gets one element per tag, with an empty `user_id` and the `value` 0.
       items:
         type: object
         required: [tag, user_id, value]

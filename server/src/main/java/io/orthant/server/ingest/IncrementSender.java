@@ -149,7 +149,8 @@ final class IncrementSender {
             sender.recordCommitStart();
             throw new OrthantException(
                     ErrorCode.INVALID_REQUEST,
-                    overflowCount + " increments would overflow and are not applied, among them " + firstOverflow
+                    (options.disclosesOverflows() ? overflowCount : "some")
+                            + " increments would overflow and are not applied, among them " + firstOverflow
                             + "; all others are applied");
         }
         return pairCount;
@@ -177,8 +178,10 @@ final class IncrementSender {
                     .getFirst();
             firstOverflow.compareAndSet(
                     null,
-                    Decimals.format(update.getValue(0)) + " for the user " + TagNames.describe(userId) + " of the tag "
-                            + TagNames.describe(update.getTag()));
+                    (options.disclosesOverflows()
+                                    ? Decimals.format(update.getValue(0)) + " for the user " + TagNames.describe(userId)
+                                    : "one")
+                            + " of the tag " + TagNames.describe(update.getTag()));
         }
     }
 }

@@ -62,6 +62,7 @@ class ImporterTest {
                 false,
                 WriteOptions.withTimeout(Duration.ofSeconds(1)),
                 new TagScope(null, true),
+                true,
                 0,
                 () -> false,
                 () -> {});

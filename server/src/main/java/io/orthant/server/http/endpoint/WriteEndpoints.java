@@ -233,17 +233,13 @@ public final class WriteEndpoints {
     }
 
     private CompletableFuture<?> findUnknownUsers(Request request) {
-        UpdateBatch batch = new UpdateBatch.Builder()
-                .append(
-                        Kind.ADD_KNOWN_USERS,
-                        UpdateBatch.NO_TAG,
-                        request.getParameters().require(userIdsField))
-                .build();
         boolean omitsSuppressed = request.getParameters().getOrDefault(OMIT_SUPPRESSED, false);
-        return writes.findUnknownUsers(
-                        omitsSuppressed ? streams.requireKnownUsers(batch) : batch,
-                        request.getTimeout(QueryEndpoints.DEFAULT_TIMEOUT))
-                .thenApply(parts -> new UnknownUsersResponse(new PairList<>(parts, (_, _, userId) -> userId)));
+        return UnknownUserSearch.findUsers(
+                        request.getParameters().require(userIdsField),
+                        request.getTimeout(QueryEndpoints.DEFAULT_TIMEOUT),
+                        (slice, timeout) -> writes.findUnknownUsers(
+                                omitsSuppressed ? streams.requireKnownUsers(slice) : slice, timeout))
+                .thenApply(UnknownUsersResponse::new);
     }
 
     private CompletableFuture<?> dropTags(Request request) {
@@ -376,6 +372,7 @@ public final class WriteEndpoints {
                 parameters.getOrDefault(Fields.ALLOW_SHRINK, false),
                 getWriteOptions(request, DEFAULT_IMPORT_TIMEOUT),
                 getScope(request),
+                Overflows.disclosesPairs(request),
                 request.getClientId(),
                 request::isDisconnected,
                 request.getRevocationCheck());

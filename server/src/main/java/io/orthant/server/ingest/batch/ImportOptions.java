@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param allowsEmpty whether a replace accepts an input that adds no user
  * @param allowsShrink whether a replace may leave a target with less than half of its pairs; {@code allowsEmpty} implies it
  * @param write its timeout limits the wait for each acknowledgement, and its producer fences earlier attempts
+ * @param disclosesOverflows whether an error may name an increment that has overflowed, and their number
  * @param clientId the client that the node charges for the work
  * @param isAbandoned returns true once the client has disconnected
  * @param revocationCheck throws {@code unauthenticated} once the request's token is revoked
@@ -35,6 +36,7 @@ public record ImportOptions(
         boolean allowsShrink,
         WriteOptions write,
         TagScope scope,
+        boolean disclosesOverflows,
         long clientId,
         BooleanSupplier isAbandoned,
         Runnable revocationCheck) {
