@@ -30,3 +30,5 @@ A folded count over an interval with gaps clears up to 8 KiB per skipped tile an
 ## Test
 
 `UndefinedMemoryTest`. Both of its counting cases failed before the fix.
+
+`ConcurrentReadsTest` runs such counts on a real node, beside updates and drops.

@@ -27,4 +27,4 @@ A search of over 4 MiB takes several round trips, and its slices read different 
 
 ## Test
 
-`UnknownUserSearchTest`.
+`UnknownUserSearchTest` and `IdSetsTest` test the slices.

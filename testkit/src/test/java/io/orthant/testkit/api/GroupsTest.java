@@ -318,7 +318,10 @@ class GroupsTest {
         String target = "/v1/import?format=csv&tag_template=own/%7Bname%7D&sum_column=amount&increment_id=";
         String rows = "user_id,name,amount\n4000,copy,999999999999\n";
         writer.post(target + "first", rows)
-                .expectProblem(400, "invalid_request", "some increments would overflow and are not applied, among them one of the tag");
+                .expectProblem(
+                        400,
+                        "invalid_request",
+                        "some increments would overflow and are not applied, among them one of the tag");
         team.post(target + "second", rows).expectProblem(400, "invalid_request", "for the user \"4000\"");
         writer.post("/v1/tags/drop", "{'tag': 'own/copy'}").expectSuccess();
     }

@@ -56,7 +56,8 @@ final class UnknownUserSearch {
         Duration remainingTime = timeout.minusNanos(System.nanoTime() - startNanos);
         if (!remainingTime.isPositive()) {
             throw new OrthantException(
-                    ErrorCode.TIMEOUT, "the search for unknown users did not finish within timeout_ms=" + timeout.toMillis());
+                    ErrorCode.TIMEOUT,
+                    "the search for unknown users did not finish within timeout_ms=" + timeout.toMillis());
         }
         return remainingTime;
     }
