@@ -192,6 +192,11 @@ public final class FailureDetector {
         transport.send(nodeId, lane, new Ping(NEVER));
     }
 
+    /** Asks for a sign of life at once, whereas probes back off while a node is silent. */
+    public void pingDownNode(String nodeId) {
+        sendKeepalive(nodeId, Transport.Lane.INTERACTIVE);
+    }
+
     /** Probes a node that is later than its peers. */
     public void probeLateNode(String nodeId, long requestAgeNanos) {
         sendProbe(nodeId, getPeer(nodeId), getProbeGapNanos(requestAgeNanos));

@@ -16,6 +16,7 @@ import io.orthant.server.coordinator.write.protocol.WriteMessages;
 import io.orthant.server.coordinator.write.protocol.WriteOptions;
 import io.orthant.server.simulated.SimulatedProcess;
 import io.orthant.server.simulated.Simulation;
+import io.orthant.server.simulated.SimulatedNetwork.Interceptor;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -360,6 +361,53 @@ class UpdateAdmissionTest {
 
         assertThat(outcomes.otherFailures).hasSize(1);
         assertThat(peerNodeIds).hasSizeLessThan(100);
+    }
+
+    /** The load starts during the outage, so no earlier success has widened the window. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void updatesOfALostRangeFailWithItsErrorAndDelayNoOthers(boolean usesRelays) {
+        startCluster(usesRelays);
+        entries = List.of(cluster.coordinators.get("n3"));
+        cluster.ranges.values().forEach(range -> range.commitNanos = MILLISECONDS.toNanos(20));
+        cluster.machines.get("n0").cutPower();
+        cluster.machines.get("n1").cutPower();
+        cluster.getRange(0).electLeader(null);
+
+        var _ = scheduleLoad(0, 8, 600, 0, 2);
+        Outcomes failing = scheduleLoad(8, 3, 600, 0, 2);
+        Outcomes healthy = scheduleLoad(8, 3, 10, 2);
+        simulation.runFor(Duration.ofSeconds(12));
+
+        healthy.assertAllSucceeded(30, 100);
+        assertThat(failing.otherFailures)
+                .hasSize(3 * 600)
+                .allMatch(failure -> failure.getCode() == ErrorCode.RANGE_UNAVAILABLE);
+    }
+
+    @Test
+    void pausedEntryNodeProbesALostRangeAgainBeforeItFailsAnUpdate() {
+        startCluster(false);
+        entries = List.of(cluster.coordinators.get("n3"));
+        simulation
+                .getNetwork()
+                .setInterceptor((_, receiver, _) -> Set.of("n0", "n1").contains(receiver) ? Interceptor.DROP : 0);
+        cluster.getRange(0).electLeader(null);
+        Outcomes duringOutage = scheduleLoad(0, 3, 1, 0);
+        simulation.runFor(Duration.ofSeconds(4));
+        assertThat(duringOutage.otherFailures).hasSize(3);
+
+        SimulatedProcess entry = cluster.machines.get("n3").findProcess();
+        entry.pause();
+        simulation.getNetwork().setInterceptor((_, _, _) -> 0);
+        cluster.getRange(0).electLeader("n0");
+        simulation.runFor(Duration.ofSeconds(30));
+        Outcomes afterOutage = scheduleLoad(0, 1, 1, 0);
+        simulation.runFor(Duration.ofMillis(1));
+        entry.resume();
+        simulation.runFor(Duration.ofSeconds(1));
+
+        afterOutage.assertAllSucceeded(1, 300);
     }
 
     private void startCluster(boolean usesRelays) {

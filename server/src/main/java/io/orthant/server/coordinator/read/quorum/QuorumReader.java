@@ -43,6 +43,7 @@ public final class QuorumReader {
     final Counter retryCounter;
     final Counter followerCounter;
     final NodeScores scores;
+    final LostVoters lostVoters;
 
     /**
      * By range ID, the node whose evaluation was last accepted after a retry. While a leader is paused, only the follower
@@ -74,6 +75,7 @@ public final class QuorumReader {
         followerCounter = environment.metrics().counter("orthant.read.follower.evaluations");
         ticker = rpc.getTicker();
         detector = rpc.getDetector();
+        lostVoters = new LostVoters(loop, detector);
         roundCounter = environment.metrics().counter("orthant.read.rounds");
         retryCounter = environment.metrics().counter("orthant.read.range.retries");
     }

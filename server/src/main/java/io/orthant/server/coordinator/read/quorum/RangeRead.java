@@ -108,7 +108,7 @@ final class RangeRead {
 
     /**
      * Returns whether a majority is missing, and a voter that does not respond is among the causes. That precedes
-     * {@link #hasLostMajority} by over a second.
+     * {@link #detectLostMajority} by over a second.
      */
     boolean isStalled() {
         long ageNanos = reader.ticker.getObservedNanos() - startNanos;
@@ -118,21 +118,44 @@ final class RangeRead {
         return getConfiguration().getVoters().stream().anyMatch(voter -> isStopped(voter.nodeId()))
                 && !getConfiguration()
                         .hasQuorum(voter ->
-                                !isStopped(voter.nodeId()) && (ageNanos < DOWN_GRACE_NANOS || !hasDeclined(voter)));
+                                !isStopped(voter.nodeId()) && !declinesPersistently(voter, ageNanos >= DOWN_GRACE_NANOS));
     }
 
     private boolean hasDeclined(Member voter) {
         return evidence.hasReply(voter.nodeId()) && !hasAttested(voter);
     }
 
-    boolean hasLostMajority() {
+    private boolean declinesPersistently(Member voter, boolean isGraceOver) {
+        return hasDeclined(voter) && (isGraceOver || reader.lostVoters.isKnownDecliner(voter.nodeId(), route));
+    }
+
+    private boolean isPersistentlyDown(Member voter, long ageNanos) {
+        return reader.detector.isDown(voter.nodeId())
+                && (ageNanos >= DOWN_GRACE_NANOS || reader.lostVoters.isKnownDown(voter.nodeId()));
+    }
+
+    /**
+     * Returns whether the range has no majority, and then tells later rounds which voters are lost. For those, a round waits
+     * only until its own requests could have refuted the verdict.
+     */
+    boolean detectLostMajority() {
         long ageNanos = reader.ticker.getObservedNanos() - startNanos;
-        if (ageNanos < DOWN_GRACE_NANOS) {
+        if (ageNanos < (reader.lostVoters.isEmpty() ? DOWN_GRACE_NANOS : STOPPED_GRACE_NANOS)) {
             return false;
         }
-        return !getConfiguration()
-                .hasQuorum(voter -> !reader.detector.isDown(voter.nodeId())
-                        && (ageNanos < UNATTESTED_GRACE_NANOS || !hasDeclined(voter)));
+        boolean isGraceOver = ageNanos >= UNATTESTED_GRACE_NANOS;
+        if (getConfiguration()
+                .hasQuorum(voter -> !isPersistentlyDown(voter, ageNanos) && !declinesPersistently(voter, isGraceOver))) {
+            return false;
+        }
+        for (Member voter : getConfiguration().getVoters()) {
+            if (isPersistentlyDown(voter, ageNanos)) {
+                reader.lostVoters.recordDownNode(voter.nodeId());
+            } else if (declinesPersistently(voter, isGraceOver)) {
+                reader.lostVoters.recordDecliner(voter.nodeId(), route);
+            }
+        }
+        return true;
     }
 
     /**

@@ -156,7 +156,7 @@ final class Round {
                 }
                 IdInterval piece = route.getInterval().intersect(gap);
                 isStalled = isStalled || read.isStalled();
-                if (read.hasLostMajority()) {
+                if (read.detectLostMajority()) {
                     unavailable.add(piece);
                 }
                 if (!read.isBackingOff()) {

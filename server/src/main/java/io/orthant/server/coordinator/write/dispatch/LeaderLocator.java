@@ -42,6 +42,12 @@ final class LeaderLocator {
     /** A search outlives its last waiter by about 10 s, so that later writes to a lost range fail at once. */
     private static final int IDLE_ROUND_COUNT = 160;
 
+    /** After a pause of this node, a write fails only after this many further rounds, in case its range has recovered. */
+    static final int MIN_PROBE_ROUNDS = 2;
+
+    /** A longer gap between two rounds is a pause of this node. */
+    private static final long MAX_ROUND_GAP_NANOS = MILLISECONDS.toNanos(2L << MAX_ROUND_EXPONENT);
+
     private final String localNodeId;
     private final EventLoop loop;
     private final Transport transport;
@@ -84,7 +90,7 @@ final class LeaderLocator {
             searches.put(search.firstId, search);
             runRound(search);
         }
-        search.lastUsedRound = search.round;
+        search.recordUse();
         return search;
     }
 
@@ -129,6 +135,8 @@ final class LeaderLocator {
                     .add(route.getInterval());
         }
         search.round++;
+        search.punctualRoundCount = search.isOverdue() ? 0 : search.punctualRoundCount + 1;
+        search.lastRoundNanos = loop.getNanoTime();
         if (search.round % SILENT_ROUND_COUNT == 0) {
             // The replica that reported the term may have lost it with its disk; one that still has it reports it
             // again.
@@ -166,6 +174,10 @@ final class LeaderLocator {
         private int round;
         private int lastUsedRound;
         private long term;
+        private long lastRoundNanos = loop.getNanoTime();
+
+        /** The rounds since the last pause of this node. */
+        private int punctualRoundCount;
 
         private Search(long firstId) {
             this.firstId = firstId;
@@ -173,8 +185,22 @@ final class LeaderLocator {
 
         /** Runs {@code waiter} when the search ends, or after each round once it has lasted longer than an election. */
         void awaitNextRound(Runnable waiter) {
-            lastUsedRound = round;
+            recordUse();
             waiters.add(waiter);
+        }
+
+        /** Keeps the rounds going for {@link #IDLE_ROUND_COUNT} more. */
+        void recordUse() {
+            lastUsedRound = round;
+        }
+
+        /** Returns whether the latest rounds are recent, so that a write need not wait for rounds of its own. */
+        boolean isCurrent() {
+            return punctualRoundCount >= MIN_PROBE_ROUNDS && !isOverdue();
+        }
+
+        private boolean isOverdue() {
+            return loop.getNanoTime() - lastRoundNanos > MAX_ROUND_GAP_NANOS;
         }
 
         boolean hasLostMajority(Route route) {
@@ -205,7 +231,7 @@ final class LeaderLocator {
                     if (!entry.getKey().equals(localNodeId)
                             && answer.leaderNodeId() != null
                             && round - answer.round() <= 1) {
-                        lastUsedRound = round;
+                        recordUse();
                         return entry.getKey();
                     }
                 }

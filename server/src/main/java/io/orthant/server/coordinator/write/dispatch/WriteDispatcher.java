@@ -66,9 +66,6 @@ public final class WriteDispatcher {
 
     private static final Backoff BACKOFF = new Backoff(MILLISECONDS.toNanos(1), MILLISECONDS.toNanos(128));
 
-    /** A part sees two fresh probe rounds before it fails, in case its range has just recovered. */
-    private static final int MIN_PROBE_ROUNDS = 2;
-
     /** A cell's relay, then a follower that can reach the leader. */
     private static final int MAX_HOP_COUNT = 2;
 
@@ -183,13 +180,15 @@ public final class WriteDispatcher {
             sendPart(part, route.getPreferredNodeId(), false);
             return;
         }
-        part.request.hasMetFault = true;
         String followerNodeId = findRelayingFollower(part, search);
         if (followerNodeId != null) {
             sendPart(part, followerNodeId, true);
-        } else if (part.probeRoundCount++ >= MIN_PROBE_ROUNDS && search.hasLostMajority(route)) {
+        } else if ((search.isCurrent() || part.probeRoundCount++ >= LeaderLocator.MIN_PROBE_ROUNDS)
+                && search.hasLostMajority(route)) {
+            search.recordUse();
             failPart(part, Cause.UNAVAILABLE);
         } else {
+            part.request.hasMetFault = true;
             search.awaitNextRound(() -> dispatchPart(part));
         }
     }

@@ -161,10 +161,21 @@ final class WriteRequest {
             trace.addRoundTrip(lastRoundTrip);
         }
         failures.sort(Comparator.comparingLong(failure -> failure.interval().firstId()));
-        permit.release(
-                failures.stream().anyMatch(failure -> failure.cause() == Cause.TIMEOUT)
-                        ? Completion.TIMEOUT
-                        : failures.isEmpty() && !hasMetFault ? Completion.SUCCESS : Completion.OTHER);
+        permit.release(getCompletion());
         callback.accept(new WriteResult(count, payloads, hasAcknowledgedPart, List.copyOf(failures)));
+    }
+
+    /** A range that is known to be lost adds no latency, so the rest of its request still measures the load. */
+    private Completion getCompletion() {
+        if (failures.isEmpty()) {
+            return hasMetFault ? Completion.OTHER : Completion.SUCCESS;
+        }
+        if (failures.stream().anyMatch(failure -> failure.cause() == Cause.TIMEOUT)) {
+            return Completion.TIMEOUT;
+        }
+        boolean isAnsweredPromptly = lastAttempt != null && !hasMetFault && reportedPartCount == 0;
+        return isAnsweredPromptly && failures.stream().allMatch(failure -> failure.cause() == Cause.UNAVAILABLE)
+                ? Completion.SUCCESS
+                : Completion.OTHER;
     }
 }
