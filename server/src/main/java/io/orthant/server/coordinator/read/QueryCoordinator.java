@@ -171,6 +171,7 @@ public final class QueryCoordinator {
                 case Request.Frame frame -> frameAdmission.handleFrame(frame, call);
                 case Request.Delegate delegate -> services.dispatcher().handleDelegate(delegate, call);
                 case Request.SelectIds select -> selectService.handleRequest(select, call);
+                case Request.SelectRanges select -> selectService.handleRequest(select, call);
                 case Request.CountTags countTags -> tagCountService.handleRequest(countTags, call);
             }
         });

@@ -124,6 +124,14 @@ class ReadFailureTest {
                         ids.maxIdCount(),
                         ids.content(),
                         ids.clientId());
+            case Request.SelectRanges ranges ->
+                new Request.SelectRanges(
+                        ranges.pinId(),
+                        ranges.versions(),
+                        MALFORMED,
+                        ranges.maxBytes(),
+                        ranges.content(),
+                        ranges.clientId());
             default -> request;
         };
     }

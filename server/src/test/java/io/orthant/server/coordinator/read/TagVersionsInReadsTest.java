@@ -454,9 +454,9 @@ class TagVersionsInReadsTest {
                 .toArray();
     }
 
-    /** Makes the stream send its first bytes before it reads the last range. */
+    /** Makes the stream send its first bytes before it reads the last range, which is too large to share a request. */
     private long[] enlargeTarget() {
-        long[] audience = listIds(0, 100_000);
+        long[] audience = listIds(0, 600_000);
         cluster.addUsers("target", audience);
         return audience;
     }

@@ -16,30 +16,78 @@ import io.orthant.server.coordinator.read.protocol.Response;
 import io.orthant.server.coordinator.read.protocol.Tile;
 import io.orthant.server.coordinator.read.quorum.Query;
 import io.orthant.server.coordinator.read.service.PinTable;
+import io.orthant.server.placement.cluster.Release;
+import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BiPredicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The ranges in which an audience has users, each read block by block from one pinned version (I3). If a version is lost,
- * the range is pinned again, possibly as several ranges; a cursor in its middle goes on only if the version is the same.
+ * the later ranges of its node are pinned again, each possibly as several; a cursor in the middle of one goes on only if the version is the same.
  * All ranges agree on the saves, replaces and drops of the audience's tags. Only the event loop may call it.
  */
 public final class PinnedAudience {
-    /** A broken connection causes refusals too, and a new pin may have another version. The backoffs add up to 0.5 s. */
-    private static final int MAX_SAME_PIN_RETRY_COUNT = 6;
+    /** A broken connection causes refusals too, and a new pin may have another version, so a needed one is asked for this long. */
+    private static final long SAME_PIN_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
 
-    private record Part(Tile tile, long pinId) {}
+    /** The wait for a silent node leaves this fraction of the timeout to read its ranges elsewhere. */
+    private static final int RESERVED_TIMEOUT_DIVISOR = 8;
+
+    record Part(Tile tile, long pinId) {
+        String getNodeId() {
+            return tile.nodeId();
+        }
+
+        PinnedVersion getVersion() {
+            return tile.toPinnedVersion();
+        }
+
+        long getIdCount() {
+            return countIds(tile);
+        }
+
+        /** Returns the response of this part's node, which is a refusal if it is silent. It fails if the evaluation does. */
+        CompletableFuture<Response> sendRequest(Request request, ReadContext context) {
+            CompletableFuture<Response> response = new CompletableFuture<>();
+            context.services()
+                    .rpc()
+                    .sendUnhedgedRequest(
+                            getNodeId(),
+                            request,
+                            context.deadlineNanos(),
+                            context.isAbandoned(),
+                            false,
+                            response::complete);
+            return response.thenApply(received -> {
+                ReadFailure failure = received.findFailure();
+                if (failure != null) {
+                    throw failure.toException();
+                }
+                return received;
+            });
+        }
+    }
 
     /** Reads the audience in ascending order, one block at a time. */
     final class Cursor {
         private final Request.Content content;
         private long nextId;
         private boolean isAtEnd;
+
+        /** When the current block was requested, and how often it has been refused. */
+        private long startNanos;
+
+        private int failureCount;
 
         /** The version of which this cursor has returned a part, but not all. */
         private @Nullable PinnedVersion unfinishedVersion;
@@ -56,55 +104,91 @@ public final class PinnedAudience {
         /** Returns the next block, or null at the end. The previous future must be complete. */
         CompletableFuture<Response.@Nullable IdBlock> readBlock(int maxIdCount, ReadContext context) {
             renewPins(context);
-            return readBlock(maxIdCount, context, 0);
+            startNanos = context.getNanoTime();
+            failureCount = 0;
+            return tryReadBlock(maxIdCount, context);
         }
 
-        private CompletableFuture<Response.@Nullable IdBlock> readBlock(
-                int maxIdCount, ReadContext context, int failureCount) {
+        private CompletableFuture<Response.@Nullable IdBlock> tryReadBlock(int maxIdCount, ReadContext context) {
             Map.Entry<Long, Part> entry = isAtEnd ? null : partsByLastId.ceilingEntry(nextId);
             if (unfinishedVersion != null
                     && (entry == null
-                            || !unfinishedVersion.equals(entry.getValue().tile().toPinnedVersion()))) {
+                            || !unfinishedVersion.equals(entry.getValue().getVersion()))) {
                 return CompletableFuture.failedFuture(createVersionLost(unfinishedVersion.interval()));
             }
             if (entry == null) {
                 return CompletableFuture.completedFuture(null);
             }
-            Part part = entry.getValue();
-            PinnedVersion version = part.tile().toPinnedVersion();
-            long fromId = Math.max(nextId, version.interval().firstId());
-            boolean needsVersion = unfinishedVersion != null || isSummarized;
-            CompletableFuture<Response> response = new CompletableFuture<>();
-            context.services()
-                    .rpc()
-                    .sendUnhedgedRequest(
-                            part.tile().nodeId(),
-                            new Request.SelectIds(
-                                    part.pinId(),
-                                    version,
-                                    expression,
-                                    fromId,
-                                    maxIdCount,
-                                    content,
-                                    context.options().clientId()),
-                            context.deadlineNanos(),
-                            context.isAbandoned(),
-                            needsVersion,
-                            response::complete);
-            return response.thenCompose(received -> {
-                if (received instanceof Response.IdBlock block) {
-                    advance(part, block, context);
-                    return CompletableFuture.completedFuture(block);
+            RangeBatch batch = planBatch(maxIdCount, context);
+            return batch.getPartCount() > 1
+                    ? readBatch(batch, entry.getValue(), maxIdCount, context)
+                    : readPart(entry.getValue(), maxIdCount, context);
+        }
+
+        private RangeBatch planBatch(int maxIdCount, ReadContext context) {
+            RangeBatch batch = new RangeBatch(bytesPerId);
+            if (unfinishedVersion == null
+                    && context.services().view().getFeatureVersion() >= Release.SECOND_FEATURE_VERSION) {
+                for (Part part : partsByLastId.tailMap(nextId).values()) {
+                    if (awaitedNodeIds.contains(part.getNodeId()) || !batch.tryAddPart(part, maxIdCount)) {
+                        break;
+                    }
                 }
-                ReadFailure failure = received.findFailure();
-                if (failure != null) {
-                    throw failure.toException();
+            }
+            return batch;
+        }
+
+        private CompletableFuture<Response.@Nullable IdBlock> readBatch(
+                RangeBatch batch, Part firstPart, int maxIdCount, ReadContext context) {
+            return batch.readParts(expression, content, context).thenCompose(_ -> {
+                Part refusedPart = batch.findRefusedPart();
+                if (refusedPart != null) {
+                    return retryBlock(refusedPart, maxIdCount, context);
                 }
-                boolean keepsPin = needsVersion && failureCount < MAX_SAME_PIN_RETRY_COUNT;
-                return context.awaitBackoff(failureCount)
-                        .thenCompose(_ -> keepsPin ? CompletableFuture.allOf() : pinAgain(part, context))
-                        .thenCompose(_ -> readBlock(maxIdCount, context, failureCount + 1));
+                bytesPerId = batch.measureBytesPerId();
+                List<Part> parts = batch.listReadParts();
+                if (parts.isEmpty()) {
+                    return readPart(firstPart, maxIdCount, context);
+                }
+                Response.IdBlock block = batch.joinBlocks(content);
+                advance(parts.getLast(), block, context);
+                return CompletableFuture.completedFuture(block);
             });
+        }
+
+        private CompletableFuture<Response.@Nullable IdBlock> readPart(Part part, int maxIdCount, ReadContext context) {
+            PinnedVersion version = part.getVersion();
+            long fromId = Math.max(nextId, version.interval().firstId());
+            Request request = new Request.SelectIds(
+                    part.pinId(),
+                    version,
+                    expression,
+                    fromId,
+                    maxIdCount,
+                    content,
+                    context.options().clientId());
+            return part.sendRequest(request, context).thenCompose(response -> {
+                if (!(response instanceof Response.IdBlock block)) {
+                    return retryBlock(part, maxIdCount, context);
+                }
+                awaitedNodeIds.remove(part.getNodeId());
+                if (content == Request.Content.IDS && unfinishedVersion == null && block.nextId() == null) {
+                    bytesPerId = RangeBatch.computeBytesPerId(block.ids().length, part.getIdCount());
+                }
+                advance(part, block, context);
+                return CompletableFuture.completedFuture(block);
+            });
+        }
+
+        private CompletableFuture<Response.@Nullable IdBlock> retryBlock(
+                Part refusedPart, int maxIdCount, ReadContext context) {
+            return context.awaitBackoff(failureCount++)
+                    .thenCompose(_ -> handleRefusal(refusedPart, context.getNanoTime() - startNanos, context))
+                    .thenCompose(_ -> tryReadBlock(maxIdCount, context));
+        }
+
+        private boolean hasBegun(Part part) {
+            return isAtEnd || nextId > part.tile().getInterval().firstId();
         }
 
         private void advance(Part part, Response.IdBlock block, ReadContext context) {
@@ -135,6 +219,12 @@ public final class PinnedAudience {
     private final boolean isSummarized;
     private final NavigableMap<Long, Part> partsByLastId = new TreeMap<>();
     private final Map<Long, List<Tile>> tilesByPinId = new LinkedHashMap<>();
+    private final List<Cursor> cursors = new ArrayList<>(1);
+
+    /** The nodes that have failed, but keep parts whose new versions would end the output. */
+    private final Set<String> awaitedNodeIds = new HashSet<>();
+
+    private double bytesPerId = RangeBatch.INITIAL_BYTES_PER_ID;
     private long lastRenewalNanos;
     private boolean isClosed;
 
@@ -147,11 +237,12 @@ public final class PinnedAudience {
         this.isSummarized = isSummarized;
         lastRenewalNanos = context.getNanoTime();
         readVersion = count.version();
-        addParts(count);
+        addParts(count.jobResult().tiles(), count);
     }
 
     Cursor openCursor(Request.Content content) {
-        return new Cursor(content);
+        cursors.add(new Cursor(content));
+        return cursors.getLast();
     }
 
     void close(ReadContext context) {
@@ -168,17 +259,76 @@ public final class PinnedAudience {
                 ReadContext.toFailedRanges(List.of(interval)));
     }
 
-    private CompletableFuture<Void> pinAgain(Part part, ReadContext context) {
-        IdInterval interval = part.tile().getInterval();
+    /**
+     * Prepares the next attempt. If the output depends on the version of {@code part}, it first asks for that version again, then
+     * replaces the node's parts that seem unchanged, and waits for the others while the node is silent.
+     */
+    private CompletableFuture<Void> handleRefusal(Part part, long elapsedNanos, ReadContext context) {
+        if (isUnfinished(part) || isAnnounced(part)) {
+            long reservedNanos = context.options().getTimeoutNanos() / RESERVED_TIMEOUT_DIVISOR;
+            if (elapsedNanos < Math.min(SAME_PIN_NANOS, 2 * reservedNanos)) {
+                return CompletableFuture.allOf();
+            }
+            if (awaitedNodeIds.add(part.getNodeId())) {
+                // After a failure, such as a later save, the old pins are still good if the node returns.
+                return pinAgain(listPartsFrom(part), this::isEquivalent, context)
+                        .exceptionally(_ -> null);
+            }
+            if (context.services().rpc().getDetector().isStopped(part.getNodeId())
+                    && context.deadlineNanos() - context.getNanoTime() > reservedNanos) {
+                return CompletableFuture.allOf();
+            }
+        }
+        List<Part> parts = listPartsFrom(part);
+        // The ranges between the parts may be unavailable.
+        return pinAgain(parts, (old, tiles) -> old.equals(part) || isEquivalent(old, tiles), context)
+                .exceptionallyCompose(failure -> parts.size() > 1 && !context.hasEnded()
+                        ? pinAgain(List.of(part), (_, _) -> true, context)
+                        : CompletableFuture.failedFuture(failure));
+    }
+
+    private boolean isUnfinished(Part part) {
+        return cursors.stream().anyMatch(cursor -> part.getVersion().equals(cursor.unfinishedVersion));
+    }
+
+    /** Returns whether the output's length already includes {@code part}. */
+    private boolean isAnnounced(Part part) {
+        return isSummarized && cursors.stream().anyMatch(cursor -> cursor.hasBegun(part));
+    }
+
+    /** Returns whether the output can probably go on with {@code tiles}. The encoder still checks its summary. */
+    private boolean isEquivalent(Part part, List<Tile> tiles) {
+        if (isUnfinished(part)) {
+            return tiles.getFirst().toPinnedVersion().equals(part.getVersion());
+        }
+        return !isAnnounced(part)
+                || tiles.stream().mapToLong(PinnedAudience::countIds).sum() == part.getIdCount();
+    }
+
+    /** Returns {@code first} and the later parts on its node. */
+    private List<Part> listPartsFrom(Part first) {
+        return Stream.concat(
+                        Stream.of(first),
+                        partsByLastId.tailMap(first.tile().getInterval().lastId(), false).values().stream()
+                                .filter(part -> part.getNodeId().equals(first.getNodeId())))
+                .toList();
+    }
+
+    /** Pins {@code parts}, which are ascending, in one round, and replaces those whose new tiles pass {@code filter}. */
+    private CompletableFuture<Void> pinAgain(
+            List<Part> parts, BiPredicate<Part, List<Tile>> filter, ReadContext context) {
+        IdInterval interval = new IdInterval(
+                parts.getFirst().tile().getInterval().firstId(),
+                parts.getLast().tile().getInterval().lastId());
         Job job = new Job(new Computation.Count(expression));
         return new ConsistentRead(context, job, interval, Query.Mode.BULK, true)
                 .readAtLeast(readVersion)
                 .thenAccept(result -> {
                     result.requireVersion(context, readVersion, ErrorCode.TAG_INCOMPLETE);
-                    // Another cursor may have replaced the part meanwhile.
-                    if (!isClosed && partsByLastId.remove(interval.lastId(), part)) {
-                        addParts(result);
-                    } else {
+                    if (!isClosed) {
+                        replaceParts(parts, filter, result);
+                    }
+                    if (!tilesByPinId.containsKey(result.pinId())) {
                         result.releasePin(context);
                     }
                     if (isClosed) {
@@ -187,17 +337,40 @@ public final class PinnedAudience {
                 });
     }
 
-    private void addParts(ConsistentRead.Result count) {
-        long pinId = count.pinId();
-        List<Tile> tiles = count.jobResult().tiles();
-        if (!tiles.isEmpty()) {
-            tilesByPinId.put(pinId, tiles);
-        }
-        for (Tile tile : tiles) {
-            if (tile.evaluation().values()[0] > 0) {
-                partsByLastId.put(tile.getInterval().lastId(), new Part(tile, pinId));
+    private void replaceParts(List<Part> parts, BiPredicate<Part, List<Tile>> filter, ConsistentRead.Result count) {
+        NavigableMap<Long, Tile> tilesByLastId = new TreeMap<>();
+        count.jobResult()
+                .tiles()
+                .forEach(tile -> tilesByLastId.put(tile.getInterval().lastId(), tile));
+        for (Part part : parts) {
+            IdInterval interval = part.tile().getInterval();
+            List<Tile> tiles = List.copyOf(tilesByLastId
+                    .subMap(interval.firstId(), true, interval.lastId(), true)
+                    .values());
+            // A replica that has yet to apply a split may evaluate both halves as one tile.
+            boolean isExact = !tiles.isEmpty()
+                    && tiles.getFirst().getInterval().firstId() == interval.firstId()
+                    && tiles.getLast().getInterval().lastId() == interval.lastId();
+            // Another cursor may have replaced the part meanwhile.
+            if (isExact && filter.test(part, tiles) && partsByLastId.remove(interval.lastId(), part)) {
+                addParts(tiles, count);
             }
         }
+    }
+
+    private void addParts(List<Tile> tiles, ConsistentRead.Result count) {
+        if (!tiles.isEmpty()) {
+            tilesByPinId.put(count.pinId(), count.jobResult().tiles());
+        }
+        for (Tile tile : tiles) {
+            if (countIds(tile) > 0) {
+                partsByLastId.put(tile.getInterval().lastId(), new Part(tile, count.pinId()));
+            }
+        }
+    }
+
+    private static long countIds(Tile tile) {
+        return tile.evaluation().values()[0];
     }
 
     /** Only progress renews pins, so a stalled reader holds no version for long. */

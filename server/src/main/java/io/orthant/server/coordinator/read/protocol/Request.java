@@ -74,6 +74,14 @@ public sealed interface Request {
      */
     record CountTags(long pinId, TagQuery query, List<Share> shares, long clientId) implements Request {}
 
+    /**
+     * Asks for all IDs of {@code expression} in each of the first {@code versions}, as long as they take about {@code maxBytes} in all. It needs
+     * the second feature version.
+     */
+    record SelectRanges(
+            long pinId, List<PinnedVersion> versions, String expression, int maxBytes, Content content, long clientId)
+            implements Request {}
+
     /** The pinned versions on one node. */
     record Share(String nodeId, List<PinnedVersion> versions) {}
 

@@ -68,4 +68,11 @@ public sealed interface Response {
             this(null);
         }
     }
+
+    /**
+     * Answers {@link Request.SelectRanges} with one block for each of its first versions, which may be none.
+     *
+     * @param idByteCount the encoded size of their IDs, also if the blocks are summaries
+     */
+    record IdBlocks(List<IdBlock> blocks, int idByteCount) implements Response {}
 }

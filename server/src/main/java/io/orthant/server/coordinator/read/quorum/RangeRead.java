@@ -117,8 +117,8 @@ final class RangeRead {
         }
         return getConfiguration().getVoters().stream().anyMatch(voter -> isStopped(voter.nodeId()))
                 && !getConfiguration()
-                        .hasQuorum(voter ->
-                                !isStopped(voter.nodeId()) && !declinesPersistently(voter, ageNanos >= DOWN_GRACE_NANOS));
+                        .hasQuorum(voter -> !isStopped(voter.nodeId())
+                                && !declinesPersistently(voter, ageNanos >= DOWN_GRACE_NANOS));
     }
 
     private boolean hasDeclined(Member voter) {
@@ -145,7 +145,8 @@ final class RangeRead {
         }
         boolean isGraceOver = ageNanos >= UNATTESTED_GRACE_NANOS;
         if (getConfiguration()
-                .hasQuorum(voter -> !isPersistentlyDown(voter, ageNanos) && !declinesPersistently(voter, isGraceOver))) {
+                .hasQuorum(
+                        voter -> !isPersistentlyDown(voter, ageNanos) && !declinesPersistently(voter, isGraceOver))) {
             return false;
         }
         for (Member voter : getConfiguration().getVoters()) {

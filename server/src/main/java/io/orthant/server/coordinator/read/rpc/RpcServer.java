@@ -66,7 +66,9 @@ public final class RpcServer {
             activeCalls.remove(key);
             responseListener.run();
             if (!isAbandoned()) {
-                boolean isLarge = response instanceof Response.IdBlock || response instanceof Response.TagTotals;
+                boolean isLarge = response instanceof Response.IdBlock
+                        || response instanceof Response.IdBlocks
+                        || response instanceof Response.TagTotals;
                 Transport.Lane lane = isLarge ? Transport.Lane.BULK : Transport.Lane.INTERACTIVE;
                 boolean isQueued = transport.send(
                         key.senderNodeId(),

@@ -7,6 +7,7 @@ import io.orthant.bitmap.evaluation.Selection;
 import io.orthant.bitmap.ids.IdSet;
 import io.orthant.bitmap.storage.RangeVersion;
 import io.orthant.server.coordinator.read.encoding.TextEncoder;
+import io.orthant.server.coordinator.read.protocol.PinnedVersion;
 import io.orthant.server.coordinator.read.protocol.Request;
 import io.orthant.server.coordinator.read.protocol.Response;
 import io.orthant.server.coordinator.read.rpc.RpcServer;
@@ -15,9 +16,11 @@ import io.orthant.server.runtime.Environment;
 import io.orthant.server.runtime.Scheduler;
 import io.orthant.server.runtime.SlicedThread;
 import io.orthant.server.runtime.Workers;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.stream.LongStream;
 
-/** Serves the IDs of an audience in a pinned version, one bounded block per request. Only the event loop may call it. */
+/** Serves the IDs of an audience in pinned versions, at most the bytes of one block per request. Only the event loop may call it. */
 public final class SelectService {
     /** A dense range of 2^20 IDs fits one block, so that a failover seldom meets a range that is half sent. */
     public static final int MAX_BLOCK_BYTES = 136 << 10;
@@ -33,51 +36,109 @@ public final class SelectService {
     }
 
     public void handleRequest(Request.SelectIds request, RpcServer.ActiveCall call) {
-        RangeVersion version = pins.findVersion(request.pinId(), request.version());
-        if (version == null) {
-            call.respond(new Response.Refusal());
-            return;
-        }
-        version.retain();
-        Account account = scheduler.createAccount(Workers.Priority.BULK, request.clientId());
-        account.submitTask(new EvaluationTask(environment.metrics(), account.createReservation()) {
-            private Response response = new Response.Refusal();
-
-            @Override
-            void startTask() {
-                addCleanup(version::release);
-            }
-
+        new SelectTask(request.clientId(), call) {
             @Override
             void addFirstSteps() {
-                Plan plan = compilePlan(request.expression());
                 IdInterval interval = new IdInterval(
                         request.fromId(), request.version().interval().lastId());
                 addStep(
-                        Evaluator.startSelection(plan, version, interval, request.maxIdCount(), MAX_BLOCK_BYTES),
-                        selection -> response = encodeBlock(request, selection));
+                        Evaluator.startSelection(
+                                compilePlan(request.expression()),
+                                versions.getFirst(),
+                                interval,
+                                request.maxIdCount(),
+                                MAX_BLOCK_BYTES),
+                        selection -> response = encodeBlock(request.content(), selection));
             }
-
-            @Override
-            boolean isAbandoned() {
-                return call.isAbandoned();
-            }
-
-            @Override
-            void finishTask(boolean isComplete) {
-                Response result = isComplete ? response : new Response.Refusal(findFailure());
-                environment.loop().execute(() -> call.respond(result));
-            }
-        });
+        }.submitTask(request.pinId(), List.of(request.version()));
     }
 
-    private static Response encodeBlock(Request.SelectIds request, Selection selection) {
-        if (request.content() == Request.Content.IDS) {
+    public void handleRequest(Request.SelectRanges request, RpcServer.ActiveCall call) {
+        new SelectTask(request.clientId(), call) {
+            @Override
+            void addFirstSteps() {
+                selectNextRange(compilePlan(request.expression()), new ArrayList<>(), 0);
+            }
+
+            private void selectNextRange(Plan plan, List<Response.IdBlock> blocks, int byteCount) {
+                response = new Response.IdBlocks(blocks, byteCount);
+                int index = blocks.size();
+                int remainingBytes = Math.min(request.maxBytes(), MAX_BLOCK_BYTES) - byteCount;
+                if (index == versions.size() || remainingBytes <= 0) {
+                    return;
+                }
+                IdInterval interval = request.versions().get(index).interval();
+                addStep(
+                        Evaluator.startSelection(
+                                plan, versions.get(index), interval, Integer.MAX_VALUE, remainingBytes),
+                        selection -> {
+                            if (selection.nextId() == null) {
+                                blocks.add(encodeBlock(request.content(), selection));
+                                selectNextRange(
+                                        plan,
+                                        blocks,
+                                        byteCount + selection.ids().getByteCount());
+                            }
+                        });
+            }
+        }.submitTask(request.pinId(), request.versions());
+    }
+
+    /** Retains the versions of one request until it has responded. */
+    private abstract class SelectTask extends EvaluationTask {
+        final List<RangeVersion> versions = new ArrayList<>(1);
+        Response response = new Response.Refusal();
+        private final Account account;
+        private final RpcServer.ActiveCall call;
+
+        SelectTask(long clientId, RpcServer.ActiveCall call) {
+            this(scheduler.createAccount(Workers.Priority.BULK, clientId), call);
+        }
+
+        private SelectTask(Account account, RpcServer.ActiveCall call) {
+            super(environment.metrics(), account.createReservation());
+            this.account = account;
+            this.call = call;
+        }
+
+        /** Refuses the request if one of its versions is gone. */
+        final void submitTask(long pinId, List<PinnedVersion> keys) {
+            for (PinnedVersion key : keys) {
+                RangeVersion version = pins.findVersion(pinId, key);
+                if (version == null) {
+                    call.respond(new Response.Refusal());
+                    return;
+                }
+                versions.add(version);
+            }
+            versions.forEach(RangeVersion::retain);
+            account.submitTask(this);
+        }
+
+        @Override
+        final void startTask() {
+            addCleanup(() -> versions.forEach(RangeVersion::release));
+        }
+
+        @Override
+        final boolean isAbandoned() {
+            return call.isAbandoned();
+        }
+
+        @Override
+        final void finishTask(boolean isComplete) {
+            Response result = isComplete ? response : new Response.Refusal(findFailure());
+            environment.loop().execute(() -> call.respond(result));
+        }
+    }
+
+    private static Response.IdBlock encodeBlock(Request.Content content, Selection selection) {
+        if (content == Request.Content.IDS) {
             byte[] ids = selection.ids().toBytes();
             SlicedThread.chargeBytes(ids.length);
             return new Response.IdBlock(ids, new long[0], selection.nextId());
         }
-        return new Response.IdBlock(new byte[0], summarizeIds(selection.ids(), request.content()), selection.nextId());
+        return new Response.IdBlock(new byte[0], summarizeIds(selection.ids(), content), selection.nextId());
     }
 
     /** {@code content} must be a summary. */
