@@ -20,8 +20,8 @@ public record CatalogCopy(String timeZone, List<Definition> definitions) {
 
     /** Returns the definitions whose names start with {@code prefix}. */
     public static List<Definition> listDefinitions(Catalog catalog, String prefix) {
-        return catalog.getDefinitions().tailMap(prefix).entrySet().stream()
-                .takeWhile(entry -> entry.getKey().startsWith(prefix))
+        return catalog.getDefinitions().entrySet().stream()
+                .filter(entry -> entry.getKey().startsWith(prefix))
                 .map(entry -> new Definition(
                         entry.getKey(),
                         entry.getValue().expression(),

@@ -1,5 +1,6 @@
 package io.orthant.server.node;
 
+import io.orthant.server.placement.cluster.Release;
 import io.orthant.server.coordinator.definitions.DefinitionCoordinator;
 import io.orthant.server.coordinator.read.QueryCoordinator;
 import io.orthant.server.coordinator.read.fanout.FanOut;
@@ -60,6 +61,7 @@ public final class NodeCore {
         recovery = new RecoveryCoordinator(
                 environment, transport, view, placement.createRecovery(), replicas.getRecovery());
         tokens = new TokenRegistry(options.adminTokenHash(), environment.loop(), transport, view, placement.getAdmin());
+        replicas.setKeepsFormatOf040(() -> view.getFeatureVersion() < Release.SECOND_FEATURE_VERSION);
         replicas.setRoutedRanges(placement::listRoutedRanges);
         replicas.setClusterNodeIds(() -> view.getNodes().stream()
                 .filter(node -> node.state() != NodeState.DEAD || node.nodeId().equals(environment.nodeId()))

@@ -1,5 +1,6 @@
 package io.orthant.server.replica;
 
+import java.util.function.BooleanSupplier;
 import io.orthant.server.replica.group.ApplyQueue;
 import io.orthant.server.replica.group.RaftChannel;
 import io.orthant.server.replica.group.Replica;
@@ -85,6 +86,7 @@ public final class ReplicaHost implements ReplicaRegistry {
     private long clusterId;
     private Supplier<List<String>> clusterNodeIds = List::of;
     private Supplier<List<RangeDescriptor>> routedRanges = List::of;
+    private BooleanSupplier keepsFormatOf040 = () -> false;
     private @Nullable NodeStore store;
     private @Nullable RaftChannel channel;
     private @Nullable ReplicaMetrics metrics;
@@ -118,6 +120,11 @@ public final class ReplicaHost implements ReplicaRegistry {
     /** Supplies the sorted IDs from which witnesses outside the replica groups are chosen. Must precede {@link #start}. */
     public void setClusterNodeIds(Supplier<List<String>> clusterNodeIds) {
         this.clusterNodeIds = clusterNodeIds;
+    }
+
+    /** Supplies whether release 0.4.0 must be able to read what the node writes to its log. Must precede {@link #start}. */
+    public void setKeepsFormatOf040(BooleanSupplier keepsFormatOf040) {
+        this.keepsFormatOf040 = keepsFormatOf040;
     }
 
     /** Names the anchor of an earlier release. Must precede {@link #start}. */
@@ -353,7 +360,7 @@ public final class ReplicaHost implements ReplicaRegistry {
                 segmentFiles,
                 stored,
                 () -> replicas.stream()
-                        .mapToLong(replica -> replica.getPersistence().getImageFileNumber()));
+                        .mapToLong(replica -> replica.getPersistence().getImageFileNumber()), keepsFormatOf040);
         table.openReplicas(stored, startProgress, () -> activator.execute(this::openChannel));
     }
 

@@ -20,10 +20,11 @@ public final class LogReader {
      *
      * @param sequence that of the last batch, or 0 for an empty log
      * @param version the format version of the last batch
+     * @param tornFileNames the files after that of the last batch, which hold no intact one
      */
     public record Content(
-            List<ByteBuffer> records, long sequence, long nextFileNumber, LogCondition condition, int version) {
-        public static final Content EMPTY = new Content(List.of(), 0, 1, LogCondition.INTACT, LogFormat.VERSION);
+            List<ByteBuffer> records, long sequence, long nextFileNumber, LogCondition condition, int version, List<String> tornFileNames) {
+        public static final Content EMPTY = new Content(List.of(), 0, 1, LogCondition.INTACT, LogFormat.VERSION, List.of());
     }
 
     private record Batch(Header header, ByteBuffer body) {}
@@ -77,12 +78,12 @@ public final class LogReader {
             } else if (hasInvalidEnd || (markedSequence == 0 && last.version() >= FIRST_VERSION_WITH_MARKER)) {
                 condition = LogCondition.UNKNOWN_END;
             }
-            return new Content(splitRecords(batches), last.sequence(), nextFileNumber, condition, last.version());
+            return new Content(splitRecords(batches), last.sequence(), nextFileNumber, condition, last.version(), names.subList(names.indexOf(name) + 1, names.size()));
         }
         if (markedSequence > 0 || hasInvalidEnd) {
             throw new CorruptLogException("no log file starts with an intact batch");
         }
-        return new Content(List.of(), 0, nextFileNumber, LogCondition.INTACT, LogFormat.VERSION);
+        return new Content(List.of(), 0, nextFileNumber, LogCondition.INTACT, LogFormat.VERSION, List.of());
     }
 
     /** Returns the names of the log's files, without similar ones such as an operator's copies. */

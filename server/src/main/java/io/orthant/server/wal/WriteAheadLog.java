@@ -29,6 +29,11 @@ public final class WriteAheadLog {
         /** Called before a batch is sealed; may append records that are not worth an fsync of their own. */
         void prepareBatch();
 
+        /** Called on the log's thread. Returns the records that the file {@code fileNumber} gets for {@code batch}. */
+        default List<Record> transformBatch(long fileNumber, List<Record> batch) throws IOException {
+            return batch;
+        }
+
         /** Called on the log's thread, after the fsync of a batch and before its callbacks. */
         void anchorBatch(long sequence) throws IOException;
     }
@@ -117,7 +122,8 @@ public final class WriteAheadLog {
         long oldestNeededFile = Math.min(fileNumber, owner.getOldestNeededFile());
         environment.workers().execute(Priority.LOG, () -> {
             try {
-                int byteCount = writer.writeBatch(batchFileNumber, batchSalt, sequence, oldestNeededFile, batch);
+                List<Record> transformed = owner.transformBatch(batchFileNumber, batch);
+                int byteCount = writer.writeBatch(batchFileNumber, batchSalt, sequence, oldestNeededFile, transformed);
                 owner.anchorBatch(sequence);
                 environment.loop().execute(() -> finishBatch(byteCount, oldestNeededFile, batchCallbacks));
             } catch (IOException e) {

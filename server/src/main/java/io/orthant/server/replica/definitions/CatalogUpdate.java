@@ -32,7 +32,7 @@ public record CatalogUpdate(
         return (CatalogUpdate) CODEC.decode(ByteBuffer.wrap(bytes));
     }
 
-    /** Compresses it, since every image of every range holds a complete update. */
+    /** Compresses it, since snapshots and the logs of all ranges hold it. */
     public String encode() {
         return Base64.getEncoder()
                 .encodeToString(readAll(new DeflaterInputStream(new ByteArrayInputStream(CODEC.encode(this)))));

@@ -24,13 +24,16 @@ public record RangeDefinitions(Catalog catalog, NavigableMap<Long, String> stage
 
     private static final String STAGED_KEY_PREFIX = "definitions/staged/";
 
+    /** Every range stages the same update. */
+    private static final WeakInterner<String> STAGED_UPDATES = new WeakInterner<>();
+
     /** Decodes its entries of an image's {@code metadata}, and removes them. */
     public static RangeDefinitions takeFrom(NavigableMap<String, String> metadata) {
         String catalog = metadata.remove(CATALOG_KEY);
         Map<String, String> stagedEntries = metadata.subMap(STAGED_KEY_PREFIX, STAGED_KEY_PREFIX + Character.MAX_VALUE);
         NavigableMap<Long, String> updates = new TreeMap<>();
         stagedEntries.forEach(
-                (key, update) -> updates.put(Long.parseLong(key.substring(STAGED_KEY_PREFIX.length())), update));
+                (key, update) -> updates.put(Long.parseLong(key.substring(STAGED_KEY_PREFIX.length())), STAGED_UPDATES.intern(update)));
         stagedEntries.clear();
         return new RangeDefinitions(catalog == null ? Catalog.EMPTY : Catalog.decode(catalog), updates);
     }
@@ -44,7 +47,7 @@ public record RangeDefinitions(Catalog catalog, NavigableMap<Long, String> stage
     }
 
     public long estimateEncodedBytes() {
-        return (catalog.getVersion() > 0 ? catalog.encode().length() : 0)
+        return catalog.estimateEncodedBytes()
                 + stagedUpdates.values().stream().mapToLong(String::length).sum();
     }
 
@@ -66,7 +69,7 @@ public record RangeDefinitions(Catalog catalog, NavigableMap<Long, String> stage
 
     public RangeDefinitions withStaged(long operationId, String update) {
         NavigableMap<Long, String> updates = new TreeMap<>(stagedUpdates);
-        updates.put(operationId, update);
+        updates.put(operationId, STAGED_UPDATES.intern(update));
         return new RangeDefinitions(catalog, updates);
     }
 

@@ -26,6 +26,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Decides, for one leadership term, whether a write or a split may enter the log. An admitted write holds a reservation until it is applied. */
 final class WriteAdmission {
+    /** Above the encoding of any deletion of a definition. */
+    private static final int MAX_SMALL_DEFINE_BYTES = 1 << 10;
+
     sealed interface Decision {}
 
     record Refusal(Outcome outcome) implements Decision {}
@@ -194,7 +197,7 @@ final class WriteAdmission {
     private boolean needsDiskSpace(Operation operation) {
         byte[] batch = operation.findBatch();
         if (batch == null) {
-            return isSave(operation);
+            return isSave(operation) || isLargeDefine(operation);
         }
         return batch.length > MemoryBudget.SMALL_ENTRY_BYTES || (needsFullDisk() && !hasOnlyDeletions(batch));
     }
@@ -241,6 +244,12 @@ final class WriteAdmission {
                 || registry.estimateEncodedBytes() <= memory.getOpenOperationLimit()
                 || registry.openOperations().values().stream()
                         .anyMatch(open -> open.begin().operation().equals(begin.operation()));
+    }
+
+    /** Every range logs a change of the definitions, so a node gets it once per replica. */
+    private static boolean isLargeDefine(Operation operation) {
+        return operation instanceof Operation.ChangeTags(TagStep.Stage stage)
+                && stage.operation() instanceof TagOperation.Define(String update) && update.length() > MAX_SMALL_DEFINE_BYTES;
     }
 
     private static boolean isSave(Operation operation) {

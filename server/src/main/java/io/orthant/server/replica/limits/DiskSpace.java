@@ -10,33 +10,40 @@ import org.slf4j.LoggerFactory;
 
 /**
  * The free space of the data directory. Its thresholds follow the heap, which bounds the entries that a checkpoint or a restart
- * must write again (journal/degraded-machines.md). Only the event loop may call it.
+ * must write again (journal/degraded-machines.md). They rise by the size of all images, which a restart
+ * writes too. Only the event loop may call it.
  */
 public final class DiskSpace {
     private static final Logger LOGGER = LoggerFactory.getLogger(DiskSpace.class);
 
     private final long lowBytes;
     private long freeBytes = Long.MAX_VALUE;
+    private long imageBytes;
     private boolean isChecking;
 
     DiskSpace(long heapBytes) {
         lowBytes = Math.min(heapBytes, 1 << 30);
     }
 
+    public void setImageBytes(long imageBytes) {
+        this.imageBytes = imageBytes;
+    }
+
     public DiskLevel getLevel() {
-        if (freeBytes < lowBytes) {
-            return freeBytes < getReserveBytes() ? DiskLevel.FULL : DiskLevel.LOW;
+        long spareBytes = freeBytes - imageBytes;
+        if (spareBytes < lowBytes) {
+            return spareBytes < getReserveBytes() ? DiskLevel.FULL : DiskLevel.LOW;
         }
-        return freeBytes < lowBytes + lowBytes / 2 ? DiskLevel.TIGHT : DiskLevel.AMPLE;
+        return spareBytes < lowBytes + lowBytes / 2 ? DiskLevel.TIGHT : DiskLevel.AMPLE;
     }
 
     public boolean isLow() {
-        return freeBytes < lowBytes;
+        return freeBytes - imageBytes < lowBytes;
     }
 
     /** Returns whether files of {@code byteCount} would leave the reserve. */
     public boolean hasSpaceFor(long byteCount) {
-        return freeBytes - byteCount >= getReserveBytes();
+        return freeBytes - imageBytes - byteCount >= getReserveBytes();
     }
 
     /** Like {@link #hasSpaceFor}, for files after which {@code replacedBytes} are deleted. They may use the reserve meanwhile. */
@@ -47,7 +54,7 @@ public final class DiskSpace {
 
     /** Returns whether files of {@code byteCount} would leave so much space that bulk writes go on. */
     public boolean hasSpareSpaceFor(long byteCount) {
-        return freeBytes - byteCount >= lowBytes;
+        return freeBytes - imageBytes - byteCount >= lowBytes;
     }
 
     /** Returns the part of the reserve that no checkpoint may take, since the node stops if it cannot write its log. */
@@ -79,14 +86,14 @@ public final class DiskSpace {
             LOGGER.warn(
                     "The disk has {} bytes free, so this node's ranges refuse bulk writes until it has {}",
                     freeBytes,
-                    lowBytes);
+                    lowBytes + imageBytes);
         }
         if (getLevel() == DiskLevel.FULL && previousLevel != DiskLevel.FULL) {
             LOGGER.warn(
                     "The disk has {} bytes free, so ranges that need this node refuse all updates until it has {}. Drop tags or"
                             + " add disk space",
                     freeBytes,
-                    getReserveBytes());
+                    getReserveBytes() + imageBytes);
         }
     }
 

@@ -1,5 +1,6 @@
 package io.orthant.server.replica.maintenance;
 
+import java.util.LongSummaryStatistics;
 import io.orthant.bitmap.names.TagDictionary;
 import io.orthant.bitmap.storage.RangeStore;
 import io.orthant.raft.RaftNode;
@@ -142,6 +143,8 @@ public final class Checkpointer {
         long retainedBytes = 0;
         long stalledBytes = 0;
         long imageBytes = 0;
+        LongSummaryStatistics definitionBytes = new LongSummaryStatistics();
+        definitionBytes.accept(0);
         long streamBytes = 0;
         List<ProducerTable> producerTables = new ArrayList<>();
         for (Replica replica : host.getReplicas()) {
@@ -153,12 +156,17 @@ public final class Checkpointer {
             producerTables.add(replica.getApplier().getProducers());
             streamBytes += replica.getApplier().getView().streams().getByteCount();
             RangeImage image = replica.getPersistence().getImage();
-            imageBytes += image == null ? 0 : image.estimateEncodedBytes();
+            if (image != null) {
+                imageBytes += image.estimateEncodedBytes();
+                definitionBytes.accept(image.getDefinitions().estimateEncodedBytes());
+            }
         }
         memory.setUsedBytes(dirtyBytes);
         memory.setStalledBytes(stalledBytes);
         memory.getProducerBudget().updateUsage(environment, producerTables, streamBytes);
-        host.getStore().setImageBytes(imageBytes);
+        long copyBytes = definitionBytes.getSum() - definitionBytes.getMax();
+        host.getStore().setImageBytes(imageBytes - copyBytes, copyBytes);
+        memory.getDiskSpace().setImageBytes(imageBytes - copyBytes);
         while (retainedBytes > memory.getRetainedMemory().getLimitBytes()) {
             Replica largest = Collections.max(host.getReplicas(), Comparator.comparingLong(this::getRetainedBytes));
             retainedBytes -= getRetainedBytes(largest);

@@ -59,6 +59,10 @@ public final class ImageMetadata extends AbstractMap<String, String> {
         return definitions;
     }
 
+    ImageMetadata withDefinitions(RangeDefinitions newDefinitions) {
+        return new ImageMetadata(plainEntries, attributes, tags, newDefinitions);
+    }
+
     long getTagBytes() {
         if (tagBytes < 0) {
             tagBytes = tags.estimateEncodedBytes();

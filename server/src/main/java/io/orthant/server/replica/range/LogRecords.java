@@ -14,7 +14,9 @@ public final class LogRecords {
             ReplicaImage.class,
             ReplicaWrite.class,
             ReplicaDeletion.class,
-            SegmentChecksums.class);
+            SegmentChecksums.class,
+SharedText.class,
+ImageDefinitions.class);
 
     public static final RecordCodec CODEC = new RecordCodec(TYPES);
 
@@ -54,6 +56,17 @@ public final class LogRecords {
 
     /** The checksums of the files of the preceding replica image, by name. Logs before version 3 lack it. */
     public record SegmentChecksums(Map<String, Integer> checksums) {}
+
+    /** An encoded chunk of a catalog, or a staged update. Later records of the same log file refer to it by {@code index}. */
+    public record SharedText(int index, String text) {}
+
+    /**
+     * The definitions of the preceding replica image, which then has none of its own. Release 0.4.0 cannot read it.
+     *
+     * @param stagedIndexes by operation ID
+     */
+    public record ImageDefinitions(
+            long version, String timeZone, List<Integer> chunkIndexes, Map<Long, Integer> stagedIndexes) {}
 
     public record ReplicaWrite(long rangeId, LogWrite write) {}
 

@@ -1,5 +1,6 @@
 package io.orthant.server.replica.range;
 
+import io.orthant.server.replica.definitions.RangeDefinitions;
 import io.orthant.bitmap.IdInterval;
 import io.orthant.bitmap.segment.SegmentFile;
 import io.orthant.server.replica.streams.StreamTable;
@@ -54,9 +55,18 @@ public record RangeImage(
     public long estimateEncodedBytes() {
         return ProducerList.copyOf(producers).getEncodedBytes()
                 + ImageMetadata.copyOf(metadata).getTagBytes()
-                + ImageMetadata.copyOf(metadata).getDefinitions().estimateEncodedBytes()
+                + getDefinitions().estimateEncodedBytes()
                 + ImageMetadata.copyOf(metadata).getAttributes().erasures().estimateTextBytes()
                 + StreamTable.getEncodedBytes(ImageMetadata.copyOf(metadata).getPlainEntries());
+    }
+
+    public RangeDefinitions getDefinitions() {
+        return ImageMetadata.copyOf(metadata).getDefinitions();
+    }
+
+    public RangeImage withDefinitions(RangeDefinitions definitions) {
+        ImageMetadata newMetadata = ImageMetadata.copyOf(metadata).withDefinitions(definitions);
+        return new RangeImage(index, term, descriptor, clockMillis, producers, newMetadata, files);
     }
 
     public RangeImage withFiles(List<SegmentFile> segmentFiles) {

@@ -1,5 +1,7 @@
 package io.orthant.server.replica.store;
 
+import java.util.List;
+import java.util.function.BooleanSupplier;
 import io.orthant.raft.Identity;
 import io.orthant.server.replica.range.LogRecords;
 import io.orthant.server.replica.range.LogRecords.NodeImage;
@@ -34,14 +36,24 @@ public final class NodeStore implements WriteAheadLog.Owner {
     /** By range ID, the replicas that have a damaged file and no peer. They reopen at a start that finds the file repaired. */
     private final Map<Long, ReplicaImage> preservedReplicas = new TreeMap<>();
 
+    private final BooleanSupplier keepsFormatOf040;
+    private final SharedDefinitionsWriter sharedDefinitions;
     private long imageFileNumber;
 
-    /** @param imageFileNumbers the log file of each replica's image; the caller logs all images in the same loop task as the first node image */
+    /** The value of {@link #keepsFormatOf040} for the batch that is being written. */
+    private volatile boolean isBatchInFormatOf040 = true;
+
+    /**
+     * @param imageFileNumbers the log file of each replica's image; the caller logs all images in the same loop task as the first node image
+     * @param keepsFormatOf040 whether the node may still return to release 0.4.0
+     */
     public NodeStore(
             Environment environment,
             SegmentFiles segmentFiles,
             StoredNode stored,
-            Supplier<LongStream> imageFileNumbers) {
+            Supplier<LongStream> imageFileNumbers, BooleanSupplier keepsFormatOf040) {
+this.keepsFormatOf040 = keepsFormatOf040;
+sharedDefinitions = new SharedDefinitionsWriter(environment.disk());
         this.imageFileNumbers = imageFileNumbers;
         nodeId = environment.nodeId();
         NodeImage image = stored.nodeImage();
@@ -91,9 +103,14 @@ public final class NodeStore implements WriteAheadLog.Owner {
         return log.getStallNanos();
     }
 
-    /** The images of all replicas must fit in half of the log files, or rewriting the oldest would rotate the log without end. */
-    public void setImageBytes(long imageBytes) {
-        log.setMinFileBytes(imageBytes / (MAX_LOG_FILE_COUNT / 2));
+    /**
+     * The images of all replicas must fit in half of the log files, or rewriting the oldest would rotate the log without end.
+     *
+     * @param imageBytes with one copy of the definitions
+     * @param copyBytes what a copy of the definitions in each image adds
+     */
+    public void setImageBytes(long imageBytes, long copyBytes) {
+        log.setMinFileBytes((imageBytes + (keepsFormatOf040.getAsBoolean() ? copyBytes : 0)) / (MAX_LOG_FILE_COUNT / 2));
     }
 
     public boolean isPinningLog(long fileNumber) {
@@ -146,10 +163,16 @@ public final class NodeStore implements WriteAheadLog.Owner {
 
     @Override
     public void prepareBatch() {
+        isBatchInFormatOf040 = keepsFormatOf040.getAsBoolean();
         writePeerPositions();
         if (imageFileNumber < log.getFileNumber()) {
             writeNodeImage(() -> {});
         }
+    }
+
+    @Override
+    public List<Record> transformBatch(long fileNumber, List<Record> batch) throws IOException {
+        return sharedDefinitions.shareDefinitions(fileNumber, batch, isBatchInFormatOf040);
     }
 
     @Override

@@ -1,5 +1,7 @@
 package io.orthant.server.replica.store;
 
+import io.orthant.server.replica.range.LogRecords.SharedText;
+import io.orthant.server.replica.range.LogRecords.ImageDefinitions;
 import io.orthant.bitmap.IdInterval;
 import io.orthant.server.codec.RecordCodec;
 import io.orthant.server.replica.range.LogRecords;
@@ -51,6 +53,7 @@ public final class StoreLoader {
     private final String nodeId;
     private final Map<Long, StoredReplica> replicas = new TreeMap<>();
     private final Map<String, DiskPosition> peerPositions = new TreeMap<>();
+    private final SharedDefinitionsReader sharedDefinitions = new SharedDefinitionsReader();
     private @Nullable NodeImage nodeImage;
     private @Nullable StoredReplica lastReplica;
     private Format3.@Nullable NodeImage format3NodeImage;
@@ -156,6 +159,12 @@ public final class StoreLoader {
         if (image != null && !image.nodeId().equals(nodeId)) {
             throw new IOException("the data directory belongs to node " + image.nodeId() + ", not to " + nodeId);
         }
+        if (log.condition() == LogCondition.INTACT) {
+            // A start that failed for lack of disk space leaves one.
+            for (String name : log.tornFileNames()) {
+                disk.deleteFile(name);
+            }
+        }
         List<String> unusedNames = new ArrayList<>(SegmentFiles.listNames(disk));
         unusedNames.removeAll(listFileNames(replicas.values(), _ -> true));
         for (String name : unusedNames) {
@@ -182,7 +191,7 @@ public final class StoreLoader {
             RecordCodec codec = log.version() <= Format3.VERSION ? Format3.LOG_DECODER : LogRecords.CODEC;
             log.records().forEach(bytes -> replayRecord(codec.decode(bytes)));
             return new LogReader.Content(
-                    List.of(), log.sequence(), log.nextFileNumber(), log.condition(), log.version());
+                    List.of(), log.sequence(), log.nextFileNumber(), log.condition(), log.version(), log.tornFileNames());
         }
     }
 
@@ -216,6 +225,11 @@ public final class StoreLoader {
                 replicas.put(image.image().descriptor().getRangeId(), lastReplica);
             }
             case SegmentChecksums files -> Objects.requireNonNull(lastReplica).checksums = files.checksums();
+            case SharedText text -> sharedDefinitions.addText(text);
+            case ImageDefinitions references -> {
+                StoredReplica replica = Objects.requireNonNull(lastReplica);
+                replica.image = replica.image.withDefinitions(sharedDefinitions.resolveDefinitions(references));
+            }
             case ReplicaDeletion deletion -> replicas.remove(deletion.rangeId());
             case ReplicaWrite write -> {
                 // Without an image the write is one that a later image supersedes.
