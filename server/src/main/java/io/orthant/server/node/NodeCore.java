@@ -1,6 +1,5 @@
 package io.orthant.server.node;
 
-import io.orthant.server.placement.cluster.Release;
 import io.orthant.server.coordinator.definitions.DefinitionCoordinator;
 import io.orthant.server.coordinator.read.QueryCoordinator;
 import io.orthant.server.coordinator.read.fanout.FanOut;
@@ -14,6 +13,7 @@ import io.orthant.server.placement.cluster.ClusterView;
 import io.orthant.server.placement.cluster.NodeInfo;
 import io.orthant.server.placement.cluster.NodeState;
 import io.orthant.server.placement.cluster.PlacementOptions;
+import io.orthant.server.placement.cluster.Release;
 import io.orthant.server.recovery.RecoveryCoordinator;
 import io.orthant.server.replica.ReplicaHost;
 import io.orthant.server.replica.range.LocalReplicas;

@@ -1,6 +1,5 @@
 package io.orthant.server.replica;
 
-import java.util.function.BooleanSupplier;
 import io.orthant.server.replica.group.ApplyQueue;
 import io.orthant.server.replica.group.RaftChannel;
 import io.orthant.server.replica.group.Replica;
@@ -47,6 +46,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -360,7 +360,8 @@ public final class ReplicaHost implements ReplicaRegistry {
                 segmentFiles,
                 stored,
                 () -> replicas.stream()
-                        .mapToLong(replica -> replica.getPersistence().getImageFileNumber()), keepsFormatOf040);
+                        .mapToLong(replica -> replica.getPersistence().getImageFileNumber()),
+                keepsFormatOf040);
         table.openReplicas(stored, startProgress, () -> activator.execute(this::openChannel));
     }
 

@@ -23,8 +23,14 @@ public final class LogReader {
      * @param tornFileNames the files after that of the last batch, which hold no intact one
      */
     public record Content(
-            List<ByteBuffer> records, long sequence, long nextFileNumber, LogCondition condition, int version, List<String> tornFileNames) {
-        public static final Content EMPTY = new Content(List.of(), 0, 1, LogCondition.INTACT, LogFormat.VERSION, List.of());
+            List<ByteBuffer> records,
+            long sequence,
+            long nextFileNumber,
+            LogCondition condition,
+            int version,
+            List<String> tornFileNames) {
+        public static final Content EMPTY =
+                new Content(List.of(), 0, 1, LogCondition.INTACT, LogFormat.VERSION, List.of());
     }
 
     private record Batch(Header header, ByteBuffer body) {}
@@ -78,7 +84,13 @@ public final class LogReader {
             } else if (hasInvalidEnd || (markedSequence == 0 && last.version() >= FIRST_VERSION_WITH_MARKER)) {
                 condition = LogCondition.UNKNOWN_END;
             }
-            return new Content(splitRecords(batches), last.sequence(), nextFileNumber, condition, last.version(), names.subList(names.indexOf(name) + 1, names.size()));
+            return new Content(
+                    splitRecords(batches),
+                    last.sequence(),
+                    nextFileNumber,
+                    condition,
+                    last.version(),
+                    names.subList(names.indexOf(name) + 1, names.size()));
         }
         if (markedSequence > 0 || hasInvalidEnd) {
             throw new CorruptLogException("no log file starts with an intact batch");

@@ -99,7 +99,8 @@ class SharedDefinitionsTest extends ReplicaHostFixture {
         keepsFormatOf040 = true;
         restartSecondNode();
         killNode("n2");
-        getDisk("n2").setContent("wal-000000000099", new byte[4 * catalog.encode().length()]);
+        getDisk("n2")
+                .setContent("wal-000000000099", new byte[4 * catalog.encode().length()]);
         getDisk("n2").setFreeBytes(0);
 
         startNode("n2");
@@ -128,7 +129,13 @@ class SharedDefinitionsTest extends ReplicaHostFixture {
     }
 
     private Outcome proposeStep(TagStep step) {
-        return propose(0, new Write(hosts.get("n1").findReplica(0).getDescriptor().interval(), "producer", ++sequence, new Operation.ChangeTags(step)));
+        return propose(
+                0,
+                new Write(
+                        hosts.get("n1").findReplica(0).getDescriptor().interval(),
+                        "producer",
+                        ++sequence,
+                        new Operation.ChangeTags(step)));
     }
 
     private void restartSecondNode() {

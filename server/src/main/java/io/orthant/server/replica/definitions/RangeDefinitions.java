@@ -32,8 +32,8 @@ public record RangeDefinitions(Catalog catalog, NavigableMap<Long, String> stage
         String catalog = metadata.remove(CATALOG_KEY);
         Map<String, String> stagedEntries = metadata.subMap(STAGED_KEY_PREFIX, STAGED_KEY_PREFIX + Character.MAX_VALUE);
         NavigableMap<Long, String> updates = new TreeMap<>();
-        stagedEntries.forEach(
-                (key, update) -> updates.put(Long.parseLong(key.substring(STAGED_KEY_PREFIX.length())), STAGED_UPDATES.intern(update)));
+        stagedEntries.forEach((key, update) ->
+                updates.put(Long.parseLong(key.substring(STAGED_KEY_PREFIX.length())), STAGED_UPDATES.intern(update)));
         stagedEntries.clear();
         return new RangeDefinitions(catalog == null ? Catalog.EMPTY : Catalog.decode(catalog), updates);
     }

@@ -249,7 +249,8 @@ final class WriteAdmission {
     /** Every range logs a change of the definitions, so a node gets it once per replica. */
     private static boolean isLargeDefine(Operation operation) {
         return operation instanceof Operation.ChangeTags(TagStep.Stage stage)
-                && stage.operation() instanceof TagOperation.Define(String update) && update.length() > MAX_SMALL_DEFINE_BYTES;
+                && stage.operation() instanceof TagOperation.Define(String update)
+                && update.length() > MAX_SMALL_DEFINE_BYTES;
     }
 
     private static boolean isSave(Operation operation) {

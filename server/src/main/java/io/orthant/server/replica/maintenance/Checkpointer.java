@@ -1,6 +1,5 @@
 package io.orthant.server.replica.maintenance;
 
-import java.util.LongSummaryStatistics;
 import io.orthant.bitmap.names.TagDictionary;
 import io.orthant.bitmap.storage.RangeStore;
 import io.orthant.raft.RaftNode;
@@ -21,6 +20,7 @@ import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 

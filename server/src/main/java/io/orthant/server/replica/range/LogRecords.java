@@ -15,8 +15,8 @@ public final class LogRecords {
             ReplicaWrite.class,
             ReplicaDeletion.class,
             SegmentChecksums.class,
-SharedText.class,
-ImageDefinitions.class);
+            SharedText.class,
+            ImageDefinitions.class);
 
     public static final RecordCodec CODEC = new RecordCodec(TYPES);
 

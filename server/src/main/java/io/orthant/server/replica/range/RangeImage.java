@@ -1,8 +1,8 @@
 package io.orthant.server.replica.range;
 
-import io.orthant.server.replica.definitions.RangeDefinitions;
 import io.orthant.bitmap.IdInterval;
 import io.orthant.bitmap.segment.SegmentFile;
+import io.orthant.server.replica.definitions.RangeDefinitions;
 import io.orthant.server.replica.streams.StreamTable;
 import java.util.List;
 import java.util.Map;

@@ -1,7 +1,5 @@
 package io.orthant.server.replica.store;
 
-import java.util.List;
-import java.util.function.BooleanSupplier;
 import io.orthant.raft.Identity;
 import io.orthant.server.replica.range.LogRecords;
 import io.orthant.server.replica.range.LogRecords.NodeImage;
@@ -12,9 +10,11 @@ import io.orthant.server.runtime.AnchorStore;
 import io.orthant.server.runtime.Environment;
 import io.orthant.server.wal.WriteAheadLog;
 import java.io.IOException;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
 
@@ -51,9 +51,10 @@ public final class NodeStore implements WriteAheadLog.Owner {
             Environment environment,
             SegmentFiles segmentFiles,
             StoredNode stored,
-            Supplier<LongStream> imageFileNumbers, BooleanSupplier keepsFormatOf040) {
-this.keepsFormatOf040 = keepsFormatOf040;
-sharedDefinitions = new SharedDefinitionsWriter(environment.disk());
+            Supplier<LongStream> imageFileNumbers,
+            BooleanSupplier keepsFormatOf040) {
+        this.keepsFormatOf040 = keepsFormatOf040;
+        sharedDefinitions = new SharedDefinitionsWriter(environment.disk());
         this.imageFileNumbers = imageFileNumbers;
         nodeId = environment.nodeId();
         NodeImage image = stored.nodeImage();
@@ -110,7 +111,8 @@ sharedDefinitions = new SharedDefinitionsWriter(environment.disk());
      * @param copyBytes what a copy of the definitions in each image adds
      */
     public void setImageBytes(long imageBytes, long copyBytes) {
-        log.setMinFileBytes((imageBytes + (keepsFormatOf040.getAsBoolean() ? copyBytes : 0)) / (MAX_LOG_FILE_COUNT / 2));
+        log.setMinFileBytes(
+                (imageBytes + (keepsFormatOf040.getAsBoolean() ? copyBytes : 0)) / (MAX_LOG_FILE_COUNT / 2));
     }
 
     public boolean isPinningLog(long fileNumber) {

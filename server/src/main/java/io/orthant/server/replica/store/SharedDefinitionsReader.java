@@ -5,13 +5,13 @@ import io.orthant.server.replica.definitions.CatalogChunk;
 import io.orthant.server.replica.definitions.RangeDefinitions;
 import io.orthant.server.replica.range.LogRecords.ImageDefinitions;
 import io.orthant.server.replica.range.LogRecords.SharedText;
+import java.lang.ref.WeakReference;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
-import java.lang.ref.WeakReference;
 
 /** Resolves the records of {@link SharedDefinitionsWriter}, which it must get in the order of the log. */
 final class SharedDefinitionsReader {

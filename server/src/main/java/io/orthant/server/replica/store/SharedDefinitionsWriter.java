@@ -86,10 +86,10 @@ final class SharedDefinitionsWriter {
 
     private boolean fitsWithCopies(List<Record> batch) throws IOException {
         long byteCount = 0;
-long copyBytes = 0;
+        long copyBytes = 0;
         for (Record logRecord : batch) {
             if (logRecord instanceof ReplicaImage replica) {
-copyBytes += replica.image().getDefinitions().estimateEncodedBytes();
+                copyBytes += replica.image().getDefinitions().estimateEncodedBytes();
                 byteCount += replica.image().estimateEncodedBytes()
                         + replica.write().entries().stream()
                                 .mapToLong(Entry::getSizeBytes)

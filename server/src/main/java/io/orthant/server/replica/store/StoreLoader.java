@@ -1,17 +1,17 @@
 package io.orthant.server.replica.store;
 
-import io.orthant.server.replica.range.LogRecords.SharedText;
-import io.orthant.server.replica.range.LogRecords.ImageDefinitions;
 import io.orthant.bitmap.IdInterval;
 import io.orthant.server.codec.RecordCodec;
 import io.orthant.server.replica.range.LogRecords;
 import io.orthant.server.replica.range.LogRecords.DiskPosition;
+import io.orthant.server.replica.range.LogRecords.ImageDefinitions;
 import io.orthant.server.replica.range.LogRecords.NodeImage;
 import io.orthant.server.replica.range.LogRecords.PeerPositions;
 import io.orthant.server.replica.range.LogRecords.ReplicaDeletion;
 import io.orthant.server.replica.range.LogRecords.ReplicaImage;
 import io.orthant.server.replica.range.LogRecords.ReplicaWrite;
 import io.orthant.server.replica.range.LogRecords.SegmentChecksums;
+import io.orthant.server.replica.range.LogRecords.SharedText;
 import io.orthant.server.replica.range.RangeImage;
 import io.orthant.server.runtime.AnchorStore;
 import io.orthant.server.runtime.Disk;
@@ -191,7 +191,12 @@ public final class StoreLoader {
             RecordCodec codec = log.version() <= Format3.VERSION ? Format3.LOG_DECODER : LogRecords.CODEC;
             log.records().forEach(bytes -> replayRecord(codec.decode(bytes)));
             return new LogReader.Content(
-                    List.of(), log.sequence(), log.nextFileNumber(), log.condition(), log.version(), log.tornFileNames());
+                    List.of(),
+                    log.sequence(),
+                    log.nextFileNumber(),
+                    log.condition(),
+                    log.version(),
+                    log.tornFileNames());
         }
     }
 
