@@ -22,7 +22,7 @@ The log has three new kinds of record. `ColdTag` reads a tag through them in sli
 |---|---|---|
 | A row with its value | A put or an increment, and the unsaved edits of a tag with values at its eviction | The edited rows |
 | A compressed set, added or removed | An update of over 8,192 rows while the heap has no room. Consecutive tags share one set | The whole tag |
-| A base: a set, or the saved name of another tag | The first value of a bitset or runs while the heap has no room; the switch to an evicted staged copy | The whole tag |
+| A base: a set, or the saved name of another tag | The first value of a bitset or runs, or many removals from runs, while the heap has no room; the switch to an evicted staged copy | The whole tag |
 
 An increment needs the old value at once, since its overflow is in the reply. It loads the tag unless the node is far above its budget, because reading one value verifies the whole record and costs about as much. The loaded tag can now be evicted
 with its edits. A bound of each tag's magnitude would spare that read, but would have to survive checkpoints and starts; it was not tried.
@@ -30,8 +30,8 @@ with its edits. A bound of each tag's magnitude would spare that read, but would
 ## What remains
 
 - One tag with values is still built whole, at up to 8 bytes per member, by an edit that finds room and by a query.
-- Scattered removals turn resident runs into bitsets without regard to the budget.
-- After half a million removals in one run that its assignments did not list, small assignments load the evicted tags that they remove from. That takes less memory than logging the removals.
+- A resident tag grows by all that an entry adds to it.
+- After half a million removals in one run that its assignments did not list, assignments that use an index load the evicted tags that they remove from. That takes less memory than logging the removals.
 
 ## Check
 

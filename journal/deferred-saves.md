@@ -29,4 +29,4 @@ The save slows down with other bulk work when counts queue.
 
 ## What remains
 
-An increment, an assignment or an update of over 8,192 users that touches the target during the evaluation needs its members, and blocks the range for the rest of it.
+An increment of the target, or a put of over 8,192 values, during the evaluation needs its members, and blocks the range for the rest of it.

@@ -362,7 +362,10 @@ final class ApplyRun implements AutoCloseable {
         IdSet rows = IdSet.of(assignment.rows.build().toArray());
         RowSearch search = new RowSearch(rows);
         for (int tagId : content.streamIds(assignment.prefix, assignment.prefix).toArray()) {
-            IdSet members = tagId == target.tagId ? IdSet.EMPTY : search.selectMembers(content, tagId);
+            // Removing all rows from the copy of a running save needs none of its members.
+            IdSet members = tagId == target.tagId
+                    ? IdSet.EMPTY
+                    : ColdTag.awaitsSelection(content, tagId) ? rows : search.selectMembers(content, tagId);
             if (!members.isEmpty()) {
                 appendRemovals(tagId, members, rows);
             }
@@ -370,12 +373,12 @@ final class ApplyRun implements AutoCloseable {
         content.assignIndexes.addCredit(assignment.prefix, SEARCH_COST + search.getCost());
     }
 
-    /** {@code members} are those of {@code assignedRows} that the tag has. */
+    /** {@code members} include those of {@code assignedRows} that the tag has. */
     private void appendRemovals(int tagId, IdSet members, IdSet assignedRows) {
-        boolean isCold = Blocks.isCold(content.directory.getHandle(tagId));
-        if (members.getCardinality() > MAX_STREAMED_UPDATE_SIZE || (isCold && replacedIds != null)) {
+        boolean mayBeCold = ColdTag.isColdOrRuns(content.directory.getHandle(tagId));
+        if (members.getCardinality() > MAX_STREAMED_UPDATE_SIZE || (mayBeCold && replacedIds != null)) {
             // Cold tags keep the set until a checkpoint, so they share one.
-            edits.appendImpliedRemovals(tagId, isCold ? assignedRows : members);
+            edits.appendImpliedRemovals(tagId, mayBeCold ? assignedRows : members);
         } else {
             members.forEach(row -> edits.appendImpliedRemoval(tagId, (int) row));
         }

@@ -46,6 +46,9 @@ final class AssignIndexer {
     AssignIndex tryBuildIndex(TagKey prefix, UpdateBatch.Cursor update, int updateNumber) {
         AssignIndexes indexes = content.assignIndexes;
         int[] tagIds = content.streamIds(prefix, prefix).toArray();
+        if (prefix.isInternal() && Arrays.stream(tagIds).anyMatch(tagId -> ColdTag.awaitsSelection(content, tagId))) {
+            return null;
+        }
         long maxBytes = indexes.takeCredit(prefix, content);
         if (maxBytes > 0) {
             AssignIndex index = AssignIndex.createComplete(content.heap, prefix.getName());

@@ -25,7 +25,7 @@ final class BlockCodec {
     private static final int MIN_MEAN_RUN_LENGTH = 12;
 
     /** More runs take longer to fill than a bitset takes to load. */
-    private static final int MAX_RUNS_PER_TILE = 32;
+    static final int MAX_RUNS_PER_TILE = 32;
 
     private BlockCodec() {}
 

@@ -47,6 +47,17 @@ final class ColdTag {
                 : null;
     }
 
+    /** Returns whether reading a tag would first have to finish its selection. */
+    static boolean awaitsSelection(RangeContent content, int tagId) {
+        DeferredSelection selection = findSelection(content, tagId);
+        return selection != null && !selection.hasEnded();
+    }
+
+    /** Returns whether a writer may leave or make the tag cold, depending on all its edits. */
+    static boolean isColdOrRuns(long handle) {
+        return Blocks.isCold(handle) || Blocks.getEncoding(handle) == Blocks.RUNS;
+    }
+
     /** Returns the members, including hidden ones. */
     RowSet readRows() {
         if (chain.bulkEditsByIndex().isEmpty()) {

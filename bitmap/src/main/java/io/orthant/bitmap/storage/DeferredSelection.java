@@ -14,7 +14,7 @@ final class DeferredSelection {
     private final long maxByteCount;
 
     /** Null once the evaluation has ended. */
-    private @Nullable RangeVersion version;
+    private volatile @Nullable RangeVersion version;
 
     private @Nullable BooleanSupplier evaluation;
     private IdSet.Builder builder = new IdSet.Builder();
@@ -33,13 +33,19 @@ final class DeferredSelection {
         return maxByteCount;
     }
 
+    /** Does not wait for a running slice. */
+    boolean hasEnded() {
+        return version == null;
+    }
+
     /** Returns whether the evaluation has ended. */
     synchronized boolean runSlice() {
-        if (version == null) {
+        RangeVersion retained = version;
+        if (retained == null) {
             return true;
         }
         if (evaluation == null) {
-            evaluation = selector.startSelection(version, (words, tile) -> builder.addChunk(tile, words));
+            evaluation = selector.startSelection(retained, (words, tile) -> builder.addChunk(tile, words));
         }
         try {
             if (!evaluation.getAsBoolean()) {
@@ -49,7 +55,7 @@ final class DeferredSelection {
         } catch (UnreadableTagException e) {
             failure = e;
         }
-        version.release();
+        retained.release();
         version = null;
         evaluation = null;
         builder = new IdSet.Builder();

@@ -95,10 +95,11 @@ final class PageWriter {
             while (tagEndIndex < toIndex && tagIds[tagEndIndex] == tagIds[index]) {
                 tagEndIndex++;
             }
-            // So many edits of one tag come from a load, whose rows ascend. A cold tag may be read once per call.
+            // So many edits of one tag come from a load, whose rows ascend. Each call may read a cold tag, or evict
+            // runs.
             int endIndex = tagEndIndex <= prefetchedIndex
                             || tagEndIndex - index > MAX_COLD_EDIT_COUNT
-                            || Blocks.isCold(directory.getHandle(tagIds[index]))
+                            || ColdTag.isColdOrRuns(directory.getHandle(tagIds[index]))
                     ? tagEndIndex
                     : prefetchedIndex;
             applyTagEdits(sorted, index, endIndex);
@@ -121,8 +122,11 @@ final class PageWriter {
         int oldEditCount = edits.getEditCount();
         openTag(editedId);
         boolean isBulkEdit = rowCount > MAX_COLD_EDIT_COUNT || (summarizesRemovals && !isAdd);
-        if (isBulkEdit && heap.hasRoom()) {
+        if (isBulkEdit && heap.hasRoom() && !ColdTag.awaitsSelection(content, tagId)) {
             loadTag();
+        }
+        if (!isAdd) {
+            evictSplitRuns(rowCount, oldEditCount);
         }
         long handle = Slots.getHandle(slot);
         // Counts that follow the edits would start over after each replacement of the known users.
@@ -232,6 +236,8 @@ final class PageWriter {
         openTag(sorted.tagIds()[fromIndex]);
         if (summarizesRemovals && IntStream.range(fromIndex, toIndex).anyMatch(at -> kinds[at] == SortedEdits.REMOVE)) {
             loadTag();
+        } else if (!hasAdd) {
+            evictSplitRuns(toIndex - fromIndex, oldEditCount);
         }
         int index = fromIndex;
         for (boolean hasValues = ValueTags.hasValues(slot); index < toIndex; index++) {
@@ -268,8 +274,19 @@ final class PageWriter {
         return !Blocks.isCold(Slots.getHandle(slot)) && !Slots.containsRow(slot, sorted.rows()[index]);
     }
 
+    /** Without memory, evicts the open tag if it has runs that {@code removalCount} removals may turn into a bitset. */
+    private void evictSplitRuns(long removalCount, int oldEditCount) {
+        long handle = Slots.getHandle(slot);
+        if (Blocks.getEncoding(handle) == Blocks.RUNS
+                && tagId > TagDictionary.SUPPRESSED_USERS
+                && removalCount > (long) Blocks.getTileCount(handle) * BlockCodec.MAX_RUNS_PER_TILE
+                && !heap.hasRoom()) {
+            evictPlainTag(edits.getEditCount() == oldEditCount);
+        }
+    }
+
     /**
-     * Makes the open tag cold instead of giving it values, which take up to 64 times the memory of a bitset, and far more than runs.
+     * Makes the open tag cold before an edit that would multiply its memory. Values take up to 64 times as much as a bitset.
      *
      * @param isUnedited whether the tag is as it was when it was opened
      */

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.sun.management.ThreadMXBean;
 import io.orthant.bitmap.Decimals;
 import io.orthant.bitmap.IdInterval;
+import io.orthant.bitmap.evaluation.Plan;
+import io.orthant.bitmap.expression.ExpressionParser;
 import io.orthant.bitmap.expression.TagSet;
 import io.orthant.bitmap.ids.IdSet;
 import io.orthant.bitmap.ids.IdValues;
@@ -15,6 +17,9 @@ import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BooleanSupplier;
+import java.util.function.ObjIntConsumer;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AutoClose;
@@ -212,6 +217,53 @@ class BoundedApplyTest {
         assertThat(heap.getUsedBytes()).isLessThan(MIB / 4);
         saveTags(true);
         assertThat(Stores.count(store.getVersion(), "score:3 == 1")).isEqualTo(2 * 65_536 - 1);
+    }
+
+    /** As bitsets, the tags would take 32 MB. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void scatteredRemovalsDoNotExpandRunsBeyondTheBudget(boolean isSaved) throws IOException {
+        IntStream.range(0, 1_000).forEach(index -> addUsers("a:" + index, createFullChunks(4)));
+        if (isSaved) {
+            saveTags(false);
+        }
+        heap.setBudgetBytes(0);
+        IdSet ids =
+                IdSet.of(LongStream.range(0, 1_000).map(index -> 250 * index).toArray());
+
+        store.apply(new UpdateBatch.Builder().appendAssignment("a:", null, ids).build());
+
+        assertThat(heap.getUsedBytes()).isLessThan(4 * MIB);
+        assertThat(store.getUnsavedBytes()).isLessThan(16 * MIB);
+        saveTags(true);
+        assertThat(Stores.count(store.getVersion(), "ALL AND NOT ANY(a:*)")).isEqualTo(1_000);
+    }
+
+    @Test
+    void updatesOfItsTargetDoNotWaitForALongSave() {
+        addUsers("source", createFullChunks(1));
+        AtomicBoolean isStarted = new AtomicBoolean();
+        store.stageTag("a:1", new Selector() {
+            @Override
+            public long estimateCostNanos(RangeVersion version) {
+                return Long.MAX_VALUE;
+            }
+
+            @Override
+            public BooleanSupplier startSelection(RangeVersion version, ObjIntConsumer<long[]> consumer) {
+                isStarted.set(true);
+                return Plan.compile(ExpressionParser.parse("source")).startSelection(version, consumer);
+            }
+        });
+        UpdateBatch.Builder batch = new UpdateBatch.Builder()
+                .append(Kind.REMOVE, "a:1", IdSet.of(LongStream.range(0, 40_000).toArray()))
+                .appendValues(Kind.PUT, "a:1", new IdValues(IdSet.of(1), new long[] {5}));
+        LongStream.range(50_000, 50_010).forEach(userId -> batch.appendAssignment("a:", "a:2", IdSet.of(userId)));
+
+        store.apply(batch.build(), List.of(TagSet.ofName("a:1")));
+
+        assertThat(isStarted).isFalse();
+        assertThat(store.countStagedMembers("a:1")).isEqualTo(65_536 - 40_000 + 1 - 10);
     }
 
     @Test

@@ -148,9 +148,14 @@ class BudgetIndependenceTest {
                 kind = random.nextBoolean() ? Kind.ADD : Kind.ASSIGN;
             }
             boolean isLarge = random.nextInt(kind == Kind.ADD ? 4 : 20) == 0 && !kind.deletesUsers();
-            IdSet ids = IdSet.of((isLarge ? random.longs(14_000, 0, 20_000) : random.longs(random.nextInt(6), 0, 60))
-                    .map(id -> id * idStride)
-                    .toArray());
+            LongStream userIds = !isLarge
+                    ? random.longs(random.nextInt(6), 0, 60)
+                    : switch (random.nextInt(3)) {
+                        case 0 -> LongStream.range(0, 20_000);
+                        case 1 -> random.longs(100, 0, 20_000);
+                        default -> random.longs(14_000, 0, 20_000);
+                    };
+            IdSet ids = IdSet.of(userIds.map(id -> id * idStride).toArray());
             List<String> prefixes = PREFIXES.stream().filter(tag::startsWith).toList();
             String prefix = prefixes.get(random.nextInt(prefixes.size()));
             switch (kind) {

@@ -2,10 +2,18 @@ package io.orthant.server.replica;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.orthant.bitmap.IdInterval;
+import io.orthant.bitmap.evaluation.Plan;
+import io.orthant.bitmap.expression.ExpressionParser;
 import io.orthant.bitmap.expression.TagSet;
 import io.orthant.bitmap.ids.IdSet;
+import io.orthant.bitmap.ids.IdValues;
 import io.orthant.bitmap.ids.UpdateBatch;
 import io.orthant.bitmap.ids.UpdateBatch.Kind;
+import io.orthant.bitmap.memory.NativeHeap;
+import io.orthant.bitmap.storage.DeferredCount;
+import io.orthant.bitmap.storage.RangeStore;
+import io.orthant.server.ExpectedToFail;
 import io.orthant.server.replica.group.Replica;
 import io.orthant.server.replica.range.Operation;
 import io.orthant.server.replica.range.Outcome;
@@ -23,6 +31,11 @@ import org.junit.jupiter.api.Test;
 class DeferredSaveTest extends AdmissionFixture {
     private static final int CHUNK_COUNT = 64;
 
+    /** A user is in fewer than two of the samples with a probability of 2^-93. */
+    private static final String EXPRESSION = IntStream.range(0, 100)
+            .mapToObj(index -> "SAMPLE(0, 50, 's" + index + "')")
+            .collect(Collectors.joining(", ", "source AND AT_LEAST(2, ", ")"));
+
     @Override
     long getHeapBytes(String nodeId) {
         return 1 << 30;
@@ -30,14 +43,8 @@ class DeferredSaveTest extends AdmissionFixture {
 
     @Test
     void updatesPassALongSaveAndDoNotChangeItsSources() {
-        IdSet.Builder ids = new IdSet.Builder();
-        LongStream.range(0, CHUNK_COUNT).forEach(ids::addFullChunk);
-        assertThat(proposeOnce(createUpdate(Kind.ADD, "source", ids.build()))).isEqualTo(Outcome.DONE);
-        // A user misses all samples with a probability of 2^-100.
-        String samples = IntStream.range(0, 100)
-                .mapToObj(index -> "SAMPLE(0, 50, 's" + index + "')")
-                .collect(Collectors.joining(", "));
-        TagOperation save = TagOperation.Save.parse("saved", "source AND AT_LEAST(2, " + samples + ")");
+        assertThat(proposeOnce(createUpdate(Kind.ADD, "source", createUsers()))).isEqualTo(Outcome.DONE);
+        TagOperation save = TagOperation.Save.parse("saved", EXPRESSION);
         Replica leader = hosts.get("n1").findReplica(0);
         CompletableFuture<Long> stagedCount = new CompletableFuture<>();
 
@@ -63,6 +70,37 @@ class DeferredSaveTest extends AdmissionFixture {
                 .map(nodeId -> hosts.get(nodeId).findReplica(0).getApplier().findIdleStore())
                 .map(store -> store.countPairs(TagSet.ofName("saved")))
                 .containsOnly((long) CHUNK_COUNT * IdSet.CHUNK_SIZE - 1);
+    }
+
+    @Test
+    @ExpectedToFail(
+            reason = "an increment of a save's target needs the saved members",
+            message = "the increment has finished the evaluation")
+    void anIncrementOfItsTargetPassesALongSave() {
+        try (NativeHeap heap = new NativeHeap(Long.MAX_VALUE);
+                RangeStore store = RangeStore.create(heap, IdInterval.ALL)) {
+            store.apply(new UpdateBatch.Builder()
+                    .append(Kind.ADD, "source", createUsers())
+                    .build());
+            store.stageTag("saved", Plan.compile(ExpressionParser.parse(EXPRESSION)));
+            DeferredCount count = store.findDeferredCount("saved");
+
+            store.apply(
+                    new UpdateBatch.Builder()
+                            .appendValues(Kind.INCREMENT, "saved", new IdValues(IdSet.of(1), new long[] {5}))
+                            .build(),
+                    List.of(TagSet.ofName("saved")));
+
+            assertThat(count.runSlice())
+                    .as("the increment has finished the evaluation")
+                    .isFalse();
+        }
+    }
+
+    private static IdSet createUsers() {
+        IdSet.Builder ids = new IdSet.Builder();
+        LongStream.range(0, CHUNK_COUNT).forEach(ids::addFullChunk);
+        return ids.build();
     }
 
     private static Operation createUpdate(Kind kind, String tag, IdSet ids) {
