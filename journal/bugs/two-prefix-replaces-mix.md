@@ -12,8 +12,10 @@ for the prefix, and fails if that is stale. So the later replace ends the earlie
 | A lease that the command renews | A killed command blocks its repetition, and a paused one can still commit a part |
 | The command's start time as the order | A machine whose clock is behind would be refused |
 
+The same known issue said that the shrink guard counted the repeated pairs of a tag above 8 MiB twice, since such a tag is read in pieces. `DistinctPairCounter` estimates its users from a sample of their hashes.
+
 **Not fixed.** A prefix and a longer one have different producers.
 
 **Cost.** One more log entry per part and range, and the first part runs alone.
 
-**Test.** `ReplacePrefixTest.laterReplaceEndsARunningOne`.
+**Test.** `ReplacePrefixTest.laterReplaceEndsARunningOne`, `DistinctPairCounterTest`.

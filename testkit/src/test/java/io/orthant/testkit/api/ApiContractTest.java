@@ -250,7 +250,7 @@ class ApiContractTest {
         RoaringBitmap bitmap = RoaringBitmap.bitmapOf(201, 202, 80000);
         ByteBuffer bytes = ByteBuffer.allocate(bitmap.serializedSizeInBytes());
         bitmap.serialize(bytes);
-        writer.send("POST", "/v1/import?tag=cafe%CC%81&format=roaring32&mode=replace", bytes.array())
+        writer.send("POST", "/v1/import?tag=cafe%CC%81&format=roaring32&mode=replace&id_column=user_id", bytes.array())
                 .expectJson("{'update_count': 3}");
         writer.post("/v1/tags/save", "{'tag': 'saved', 'expression': 'caf\u00e9'}")
                 .expectJson("{'count': 3}");

@@ -57,6 +57,20 @@ class DefinitionScenarioTest {
     }
 
     @Test
+    void timeZoneOfAnImportNeedsOnlyOneRange() {
+        scenario.splitRange(RIGHT_RANGE_ID);
+        scenario.placeRange(0, List.of("n3", "n4", "n5"));
+        define("n1", "audience", "new");
+        operator.killNodes("n4", "n5");
+
+        CompletableFuture<Catalog> catalog =
+                getDefinitions("n6").readCatalogFromAnyRange(new ReadOptions(IdInterval.ALL, false, 10_000));
+        operator.runForSeconds(10);
+
+        assertThat(catalog).isCompletedWithValueMatching(fresh -> fresh.getVersion() > Catalog.EMPTY.getVersion());
+    }
+
+    @Test
     void concurrentChangesFormNoCycleAndDeleteNothingInUse() {
         Stream.of("a", "b", "c", "d").forEach(name -> define("n6", name, "x"));
 

@@ -236,10 +236,11 @@ public final class PrefixReplace implements Closeable {
         visitParts(parts, part -> {
             if (skipsUnknownUsers || 2 * inputCount.get() < currentCount) {
                 SpoolFile.MergingReader reader = file.new MergingReader(part.tags);
+                DistinctPairCounter counter = new DistinctPairCounter();
                 SplittableRandom random =
                         new SplittableRandom(part.tags.toString().hashCode());
                 for (SpoolFile.Entry entry = reader.readEntry(); entry != null; entry = reader.readEntry()) {
-                    inputCount.addAndGet(entry.userIds().getCardinality());
+                    inputCount.addAndGet(counter.addEntry(entry));
                     if (skipsUnknownUsers) {
                         ValueUpdates.listIds(entry.userIds().openCursor()).stream()
                                 .filter(_ -> random.nextLong(sampleInterval) == 0)
