@@ -100,6 +100,13 @@ final class GroupMigration {
         if (commit != null && metadata.values().isEmpty() && commit.offset() > endOffset) {
             throw createError(partition, "its offset was reset from " + endOffset + " to " + commit.offset());
         }
+        // Only a later release commits without that key. A restore forgets the producer, and its request would pass the
+        // erasures' fences.
+        if (claim != null && !metadata.values().isEmpty() && metadata.findValue(CLUSTER_KEY) == null) {
+            throw createError(
+                    partition,
+                    "the cluster has returned to a state from before the group's migration, at offset " + startOffset);
+        }
         if (cursor != null) {
             group.verifier.requireSameLog(partition, cursor);
         }

@@ -98,6 +98,8 @@ public final class BackupCoordinator {
     private final BackupScheduler scheduler;
     private final DataSetKey dataSetKey;
     private final ClaimProtocol claims;
+    private final LostErasures lostErasures;
+    private final RuleRestore ruleRestore;
     private final Counter failureCounter;
 
     /** @param storage the only location that is accessed; null disables backups */
@@ -126,6 +128,8 @@ public final class BackupCoordinator {
         scheduler = new BackupScheduler(environment, replicas, view, storage, this::createBackup, this::verifyBackup);
         dataSetKey = new DataSetKey(view, admin);
         claims = new ClaimProtocol(environment.loop(), replicas, view, dataSetKey, storage);
+        lostErasures = new LostErasures(environment, replicas, view, storage);
+        ruleRestore = new RuleRestore(environment.loop(), replicas, view, admin, storage, STEP_TIMEOUT);
         failureCounter = Counter.builder("orthant.backup.failures")
                 .description("Backups that this node has begun and not completed")
                 .register(environment.metrics());
@@ -143,6 +147,8 @@ public final class BackupCoordinator {
         shipper.start();
         scheduler.start();
         claims.start();
+        ruleRestore.start();
+        lostErasures.start();
     }
 
     /** See {@link ErasureShipper#flushErasures}. Only the event loop may call it. */
@@ -259,7 +265,7 @@ public final class BackupCoordinator {
             }
             StoredBackup backup = new StoredBackup(name, manifest, restoreOptions);
             restores.restoreBackup(backup, options).join();
-            settings.restoreRules(manifest.retentionRules());
+            ruleRestore.setRules(manifest.retentionRules());
             // A request that has only finished a committed restore has loaded nothing.
             ContentCounts counts = backup.loadedCounts;
             return counts == null ? manifest.createSummary(name) : manifest.createSummary(name, counts);
@@ -530,6 +536,7 @@ public final class BackupCoordinator {
                                     + loaded + "; repeat the restore or abandon it");
                 }
                 dataSetKey.replaceDataSetId(dataSetId, STEP_TIMEOUT);
+                ruleRestore.announceRules(manifest.retentionRules(), name, epoch);
                 // Last, so that a restore that fails supersedes no cluster.
                 if (options.takesOver()) {
                     claims.takeOverDataSet(dataSetId);

@@ -141,6 +141,14 @@ record DataSetClaims(List<Entry> entries) {
                 : Relation.UNORDERED;
     }
 
+    /** Returns the last of {@code clusterIds} that has a claim, since the ID of an interrupted recovery may never have been used. */
+    long selectLastClusterId(List<Long> clusterIds) {
+        return clusterIds.reversed().stream()
+                .filter(id -> !listClaims(id).isEmpty())
+                .findFirst()
+                .orElse(clusterIds.getLast());
+    }
+
     /** Ascends with each restore and recovery, and is 0 for a cluster without a claim. */
     long getRank(long clusterId) {
         List<Entry> claims = listClaims(clusterId);

@@ -23,6 +23,8 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The {@link ErasureFile}s of one data set in the backup location. Each name starts with a time in Unix milliseconds. All methods block.
@@ -32,6 +34,8 @@ import org.jspecify.annotations.Nullable;
  * before the latest <em>backup</em>, so whatever its writer's clock says, it is found among the files since that backup.
  */
 final class ErasureArchive {
+    private static final Logger LOGGER = LoggerFactory.getLogger(ErasureArchive.class);
+
     /** No backup can have this name. */
     private static final String ROOT_NAME = "_erasures";
 
@@ -127,6 +131,17 @@ final class ErasureArchive {
             requireWholeChain(chain, manifest, names, damagedNames.peek());
         }
         return chain;
+    }
+
+    /** Reads the intact files that the cluster of {@code origin} has written since its time. */
+    ErasureChain readClusterChain(Manifest.Origin origin) throws IOException {
+        List<String> names = selectNames(listNames(), FILE_SUFFIX, millis -> millis >= origin.startedAtMillis());
+        return new ErasureChain(
+                readFiles(names, name -> LOGGER.warn("File {}/{} is damaged, so its erasures are lost", this, name))
+                        .stream()
+                        .filter(file -> file.clusterId() == origin.clusterId())
+                        .toList(),
+                origin);
     }
 
     /** Deletes the files that no backup from {@code oldestStartMillis} on needs, and returns their number. */

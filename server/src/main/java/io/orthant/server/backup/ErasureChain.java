@@ -17,6 +17,8 @@ import org.jspecify.annotations.Nullable;
  * consecutive, since both halves of a split continue them. Only the end of a chain cannot be proved.
  */
 public final class ErasureChain {
+    static final ErasureChain EMPTY = new ErasureChain(List.of(), new Manifest.Origin(0, 0, 0));
+
     /** The erasures of one range in one file. */
     private record Link(IdInterval interval, List<Erasure> erasures, boolean isWrittenAfterBackup) {
         long getFirstSequence() {

@@ -4,11 +4,16 @@ import io.orthant.bitmap.IdInterval;
 import io.orthant.bitmap.ids.IdSet;
 import io.orthant.bitmap.ids.IdSets;
 import io.orthant.bitmap.ids.UpdateBatch;
+import io.orthant.bitmap.rows.RowSet;
+import io.orthant.bitmap.storage.RangeVersion;
+import io.orthant.bitmap.storage.SuppressionList;
+import io.orthant.bitmap.storage.TagKey;
 import io.orthant.client.api.StreamSegment;
 import io.orthant.server.replica.erasures.Erasure;
 import io.orthant.server.replica.erasures.ErasureSource;
 import io.orthant.server.replica.erasures.ReplayFence;
 import io.orthant.server.replica.erasures.UserDigests;
+import io.orthant.server.runtime.SlicedThread;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -18,6 +23,8 @@ import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,8 +33,7 @@ import org.jspecify.annotations.Nullable;
  * <p>The {@link ErasureChain} decides which are later, apart from the {@link ReplayedErasures}.
  */
 public final class LaterErasures {
-    public static final LaterErasures NONE =
-            new LaterErasures(new ErasureChain(List.of(), new Manifest.Origin(0, 0, 0)), IdInterval.ALL, 0, List.of());
+    public static final LaterErasures NONE = new LaterErasures(ErasureChain.EMPTY, IdInterval.ALL, 0, List.of());
 
     /** 4 MiB of offsets. Above it, consecutive erasures share the highest of their offsets, which can omit records between them. */
     private static final int MAX_FENCE_OFFSET_COUNT = 1 << 19;
@@ -88,6 +94,42 @@ public final class LaterErasures {
     public UpdateBatch filterBatch(UpdateBatch batch) {
         return unsuppressedUsers.omitUsers(
                 erasedUsers.omitUsers(batch, UpdateBatch.Kind::addsUsers), UpdateBatch.Kind::deletesUsers);
+    }
+
+    /** Returns the batches that give {@code version} the effect of these erasures. It reads every known user if there are any. */
+    List<UpdateBatch> listChanges(RangeVersion version, IdInterval interval) {
+        List<UpdateBatch> batches = new ArrayList<>();
+        if (entries.isEmpty()) {
+            return batches;
+        }
+        RowSet knownRows = version.readRows(TagKey.KNOWN_USERS)
+                .intersect(version.getDictionary().selectRowSet(interval));
+        Stream<IdSet> knownUsers = IntStream.range(0, knownRows.getPartCount())
+                .mapToObj(knownRows::readPart)
+                .<IdSet>mapMulti((part, tiles) -> {
+                    for (IdSet.Cursor tile = part.openCursor(); tile.next(); ) {
+                        SlicedThread.yieldIfDue();
+                        tiles.accept(version.getDictionary()
+                                .toIds(new IdSet.Builder().addChunk(tile).build()));
+                    }
+                });
+        addBatches(batches, UpdateBatch.Kind.DELETE_USERS, erasedUsers, knownUsers);
+        addBatches(
+                batches,
+                UpdateBatch.Kind.UNSUPPRESS_USERS,
+                unsuppressedUsers,
+                SuppressionList.streamUsers(version, interval));
+        batches.addAll(listSuppressions());
+        return batches;
+    }
+
+    private static void addBatches(
+            List<UpdateBatch> batches, UpdateBatch.Kind kind, UserDigests filter, Stream<IdSet> users) {
+        users.map(part -> filter.selectUsers(part.openCursor()))
+                .filter(matches -> !matches.isEmpty())
+                .forEach(matches -> batches.add(new UpdateBatch.Builder()
+                        .append(kind, UpdateBatch.NO_TAG, matches)
+                        .build()));
     }
 
     /** Returns batches that suppress the users whose suppression has not ended since. They commute with those of the backup. */

@@ -164,6 +164,42 @@ class BackupTest {
         }
     }
 
+    @Test
+    void retentionRulesAreCompletedAfterTheNodeOfTheRestoreHasFailed() throws IOException {
+        List<RetentionRule> rules;
+        try (LocalCluster source = startCluster("source", 1);
+                OrthantClient client = source.createClientBuilder().build()) {
+            client.update(List.of(Update.add("a", 1)));
+            client.getAdmin().setRetention("day:", Duration.ofDays(1));
+            LongStream.range(0, 100)
+                    .forEach(index -> client.getAdmin().setRetention("day:" + index, Duration.ofDays(90)));
+            rules = client.getAdmin().listRetentionRules();
+            post(client, "backup", "first");
+        }
+
+        try (LocalCluster target = startCluster("target", 1);
+                OrthantClient client =
+                        target.createClientBuilder().retries(false).build()) {
+            CompletableFuture<?> restore = client.postAsync(
+                    "/v1/admin/restore", Map.of("name", "first", "take_over", true), Map.class, TIMEOUT);
+            List<RetentionRule> firstRules = List.of();
+            while (firstRules.isEmpty() && !restore.isDone()) {
+                firstRules = client.getAdmin().listRetentionRules();
+            }
+            target.killNode("n1");
+            assertThat(firstRules.size() == rules.size() || !firstRules.contains(rules.getFirst()))
+                    .as("the rule of the shortest prefix is set last")
+                    .isTrue();
+            target.startNode("n1");
+            target.awaitServing();
+
+            Waits.waitUntil(
+                    "all rules are set",
+                    TIMEOUT,
+                    () -> client.getAdmin().listRetentionRules().equals(rules));
+        }
+    }
+
     private static void setSchedule(OrthantClient client) {
         client.post(
                 "/v1/admin/backup/schedule",

@@ -127,6 +127,7 @@ class KafkaMigrationTest extends KafkaTestBase {
                     moved     | CLUSTER            | other                 | another Orthant cluster
                     scoped    | tag-prefix=        | tag-prefix=team+a%3A  | tag prefix "team a:"
                     reverted  | cursor=3           | cursor=4              | earlier state
+                    migrated  | orthant-cluster    | later-field           | before the group's migration
                     """)
     void groupThatCannotContinueStopsUntilASeek(String name, String original, String replacement, String message)
             throws Exception {

@@ -34,8 +34,12 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ErasureLog {
     public static final long NO_DATA_SET = 0;
+
+    /** That of the restore steps which repeat lost erasures while the log {@link #isRecovering}. No restore has it. */
+    public static final long RECOVERY_EPOCH = -1;
+
     public static final ErasureLog EMPTY =
-            new ErasureLog(NO_DATA_SET, 0, List.of(), Map.of(), 0, ReplayFilter.EMPTY, false);
+            new ErasureLog(NO_DATA_SET, 0, List.of(), Map.of(), 0, ReplayFilter.EMPTY, Mode.WITHOUT_SOURCES);
 
     /** About 100,000 string IDs. Every checkpoint logs the pending erasures whole. */
     private static final long FULL_BYTES = 2 << 20;
@@ -55,7 +59,7 @@ public final class ErasureLog {
         CONFIRM,
         /** The erasures up to that sequence become a gap. */
         DISCARD,
-        /** From now on an erasure has its users' own offsets, and its {@link ErasureSource}. It needs the second feature version. */
+        /** From now on an erasure has its users' own offsets, and its {@link ErasureSource}. It needs the second feature version, and also ends {@link ErasureLog#isRecovering}. */
         RECORD_SOURCES
     }
 
@@ -63,7 +67,13 @@ public final class ErasureLog {
     record Stored(long dataSetId, long lastSequence, List<Erasure> pending, List<ReplayFence> fences) {}
 
     /** The encoding in images after {@link Step#RECORD_SOURCES}. */
-    record StoredWithSources(Stored log) {}
+    record StoredWithSources(Stored log, boolean isRecovering) {}
+
+    private enum Mode {
+        WITHOUT_SOURCES,
+        WITH_SOURCES,
+        RECOVERING
+    }
 
     private final long dataSetId;
     private final long lastSequence;
@@ -74,7 +84,7 @@ public final class ErasureLog {
 
     private final long pendingBytes;
     private final ReplayFilter filter;
-    private final boolean recordsSources;
+    private final Mode mode;
 
     private ErasureLog(
             long dataSetId,
@@ -83,28 +93,24 @@ public final class ErasureLog {
             Map<String, Long> lastOffsets,
             long pendingBytes,
             ReplayFilter filter,
-            boolean recordsSources) {
+            Mode mode) {
         this.dataSetId = dataSetId;
         this.lastSequence = lastSequence;
         this.pending = pending;
         this.lastOffsets = lastOffsets;
         this.pendingBytes = pendingBytes;
         this.filter = filter;
-        this.recordsSources = recordsSources;
+        this.mode = mode;
     }
 
     public static ErasureLog decode(byte[] bytes) {
         Record decoded = CODEC.decode(ByteBuffer.wrap(bytes));
-        Stored stored = decoded instanceof StoredWithSources(Stored log) ? log : (Stored) decoded;
+        Stored stored = decoded instanceof StoredWithSources(Stored log, boolean _) ? log : (Stored) decoded;
+        Mode mode = decoded instanceof StoredWithSources(Stored _, boolean isRecovering)
+                ? isRecovering ? Mode.RECOVERING : Mode.WITH_SOURCES
+                : Mode.WITHOUT_SOURCES;
         ReplayFilter filter = ReplayFilter.EMPTY.withFences(stored.fences, IdInterval.ALL);
-        return new ErasureLog(
-                        stored.dataSetId,
-                        stored.lastSequence,
-                        List.of(),
-                        Map.of(),
-                        0,
-                        filter,
-                        decoded instanceof StoredWithSources)
+        return new ErasureLog(stored.dataSetId, stored.lastSequence, List.of(), Map.of(), 0, filter, mode)
                 .withPending(stored.pending);
     }
 
@@ -115,12 +121,12 @@ public final class ErasureLog {
 
     public byte[] encode() {
         Stored stored = new Stored(dataSetId, lastSequence, pending, filter.listFences());
-        return CODEC.encode(recordsSources ? new StoredWithSources(stored) : stored);
+        return CODEC.encode(recordsSources() ? new StoredWithSources(stored, isRecovering()) : stored);
     }
 
     /** Returns the empty text for a range that has never recorded an erasure. */
     public String toText() {
-        return dataSetId == NO_DATA_SET && lastSequence == 0 && filter.isEmpty() && !recordsSources
+        return dataSetId == NO_DATA_SET && lastSequence == 0 && filter.isEmpty() && !recordsSources()
                 ? ""
                 : Base64.getEncoder().encodeToString(encode());
     }
@@ -150,7 +156,19 @@ public final class ErasureLog {
     }
 
     public boolean recordsSources() {
-        return recordsSources;
+        return mode != Mode.WITHOUT_SOURCES;
+    }
+
+    /** Returns whether the range refuses updates until it has received the erasures that a recovery may have lost. */
+    public boolean isRecovering() {
+        return mode == Mode.RECOVERING;
+    }
+
+    /** Returns the log of a range that a recovery has continued from a replica that may lack entries. */
+    public ErasureLog withLostEntries() {
+        return recordsSources() && dataSetId != NO_DATA_SET
+                ? new ErasureLog(dataSetId, lastSequence, pending, lastOffsets, pendingBytes, filter, Mode.RECOVERING)
+                : this;
     }
 
     /** The first one has the offsets of all streams. */
@@ -200,11 +218,11 @@ public final class ErasureLog {
     }
 
     private ErasureLog withFilter(ReplayFilter newFilter) {
-        return new ErasureLog(dataSetId, lastSequence, pending, lastOffsets, pendingBytes, newFilter, recordsSources);
+        return new ErasureLog(dataSetId, lastSequence, pending, lastOffsets, pendingBytes, newFilter, mode);
     }
 
     private ErasureLog withDataSetId(long newId) {
-        return new ErasureLog(newId, lastSequence, pending, lastOffsets, pendingBytes, filter, recordsSources);
+        return new ErasureLog(newId, lastSequence, pending, lastOffsets, pendingBytes, filter, mode);
     }
 
     /** Returns the part of one half of a split. */
@@ -217,7 +235,7 @@ public final class ErasureLog {
 
     /** Returns what a backup holds: the last sequence and the fences. */
     public ErasureLog withoutPending() {
-        return new ErasureLog(dataSetId, lastSequence, List.of(), Map.of(), 0, filter, false);
+        return new ErasureLog(dataSetId, lastSequence, List.of(), Map.of(), 0, filter, Mode.WITHOUT_SOURCES);
     }
 
     public ErasureLog applyStep(Step step, long value) {
@@ -225,7 +243,7 @@ public final class ErasureLog {
             case READ_DATA_SET -> this;
             case SET_DATA_SET -> withDataSetId(value);
             case RECORD_SOURCES ->
-                new ErasureLog(dataSetId, lastSequence, pending, lastOffsets, pendingBytes, filter, true);
+                new ErasureLog(dataSetId, lastSequence, pending, lastOffsets, pendingBytes, filter, Mode.WITH_SOURCES);
             case CONFIRM -> withPending(listPendingAfter(value));
             case DISCARD -> {
                 List<Erasure> remaining = listPendingAfter(value);
@@ -256,14 +274,14 @@ public final class ErasureLog {
                 continue;
             }
             offsets.merge(segment.stream(), segment.position().offset(), Math::max);
-            if (recordsSources
+            if (recordsSources()
                     && !IdInterval.ofHalfOpen(segment.fromId(), segment.toId())
                             .contains(store.getVersion().getInterval())) {
                 unevenPositions.computeIfAbsent(segment.stream(), streams::getPositions);
             }
         }
         unevenPositions.values().forEach(positions -> positions.steps().forEach(step -> bounds.add(step.fromId())));
-        if (recordsSources && advance != null) {
+        if (recordsSources() && advance != null) {
             offsets.putAll(ErasureSource.encodeAdvance(advance));
         }
         // A stream that was deleted since counts as unread, and the source of an earlier erasure as absent.
@@ -290,7 +308,7 @@ public final class ErasureLog {
                 changedOffsets = new TreeMap<>();
             }
         }
-        return new ErasureLog(dataSetId, sequence, combined, offsets, byteCount, filter, recordsSources);
+        return new ErasureLog(dataSetId, sequence, combined, offsets, byteCount, filter, mode);
     }
 
     public static boolean hasErasure(UpdateBatch batch) {
@@ -347,6 +365,6 @@ public final class ErasureLog {
         Map<String, Long> offsets = new TreeMap<>();
         erasures.forEach(erasure -> offsets.putAll(erasure.changedOffsets()));
         long byteCount = erasures.stream().mapToLong(Erasure::estimateBytes).sum();
-        return new ErasureLog(dataSetId, lastSequence, erasures, offsets, byteCount, filter, recordsSources);
+        return new ErasureLog(dataSetId, lastSequence, erasures, offsets, byteCount, filter, mode);
     }
 }

@@ -293,10 +293,15 @@ public final class RangeState {
             return new Result.Completed(Outcome.WRONG_RANGE, 0);
         }
         if (write.operation() instanceof Operation.Restore(long epoch, RestoreStep step)) {
-            return applyRestoreStep(epoch, step, hasFormat3);
+            return epoch == ErasureLog.RECOVERY_EPOCH
+                    ? repeatErasures(step)
+                    : applyRestoreStep(epoch, step, hasFormat3);
         }
         if (!fence.isOpen()) {
             return new Result.Completed(Outcome.FENCED, 0);
+        }
+        if (erasures.isRecovering() && dependsOnErasures(write.operation())) {
+            return new Result.Completed(Outcome.BUSY, 0);
         }
         if (write.operation() instanceof Operation.ChangeTags change && !change.recordsProducer()) {
             return applyTagStep(change.step());
@@ -503,6 +508,28 @@ public final class RangeState {
         return stager.applyUpdates(batch);
     }
 
+    /** A backup begins by setting the data set, and must not hold the users whose erasures are still to be repeated. */
+    private static boolean dependsOnErasures(Operation operation) {
+        return operation.findBatch() != null
+                || operation.isUpdate()
+                || (operation instanceof Operation.ChangeErasures change
+                        && change.step() == ErasureLog.Step.SET_DATA_SET);
+    }
+
+    /** The backup location has these erasures already. As new ones they would apply to the backups that hold a user who came back. */
+    private Result repeatErasures(RestoreStep step) {
+        if (!erasures.isRecovering()) {
+            return new Result.Completed(Outcome.STALE_SEQUENCE, 0);
+        }
+        if (step instanceof RestoreStep.Load(byte[] batch)) {
+            var _ = stager.applyUpdates(UpdateBatch.wrap(batch));
+        }
+        if (step instanceof RestoreStep.LoadErasures load) {
+            erasures = erasures.withRestoredState(load.fences(), null, descriptor.interval());
+        }
+        return DONE;
+    }
+
     private Result applyRestoreStep(long epoch, RestoreStep step, boolean hasFormat3) {
         if (!fence.admitsStep(epoch, step)) {
             return new Result.Completed(Outcome.STALE_SEQUENCE, 0);
@@ -575,6 +602,7 @@ public final class RangeState {
         }
         if (command.acceptsDataLoss()) {
             stager.discardReplacements();
+            erasures = fence.isOpen() ? erasures.withLostEntries() : erasures;
         }
         List<RangeState> rightHalves = new ArrayList<>();
         for (Command.LostSplit lost : command.lostSplits().reversed()) {
