@@ -25,6 +25,13 @@ The testers proposed leases by the bytes of the names, with 413 above the frame 
 Each page evaluates the audience again, and takes a round trip through the tree. A breakdown that fits one page, or whose pruned pass does, is unchanged, except that a `base` with `top` is now counted only in the
 candidates, after a second pass.
 
+Median milliseconds of three alternating runs on a busy machine, for 200,000 tied tags on one node of 1 GiB, which makes four pages:
+
+| Breakdown | 0.4.0 | Now |
+|---|---|---|
+| Top 10 | 156, 152, 119 | 187, 180, 164 |
+| All rows, with the [second encoding](large-responses-exhaust-heap.md) | 96, 90, 97 | 153, 165, 115 |
+
 ## Test
 
 `PagedBreakdownTest` compares three pages with a model, and bounds the size of the replies.

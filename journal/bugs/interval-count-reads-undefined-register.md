@@ -31,4 +31,4 @@ A folded count over an interval with gaps clears up to 8 KiB per skipped tile an
 
 `UndefinedMemoryTest`. Both of its counting cases failed before the fix.
 
-`ConcurrentReadsTest` runs such counts on a real node, beside updates and drops.
+`ConcurrentReadsTest` runs such counts on a real node, beside updates and drops. It found the bug when that was planted again.

@@ -33,6 +33,8 @@ A buffer that reserves as it grows was the plan. Concurrent responses could each
 
 JSON of a read above 256 KiB is encoded twice, but no longer on the connection's thread. A streamed body has no `Content-Length`. A list of over 10,000 overflows is not sorted.
 
+In three alternating runs on a busy machine, the median of a page of a million IDs was 74, 74 and 86 ms on 0.4.0, and 69, 65 and 58 ms now. That of a count over HTTP was 0.37, 0.54 and 0.48 ms, and 0.51, 0.41 and 0.54 ms.
+
 ## Tests
 
 `ResultEncoderTest` and `OverflowsTest` test the new code. `OverflowRanksTest.theOverflowsOfARangeDoNotRepeatTheTagForEachPair` failed before the fix.
