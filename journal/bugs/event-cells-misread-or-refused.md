@@ -19,5 +19,6 @@
 Reading the zone of INT96 from `ARROW:schema` needs a FlatBuffers parser, and covers only one writer.
 
 **Cost.** Up to 2% of the Unix times in seconds from 2032 on are refused, and need milliseconds or ISO 8601. A node of 0.4.0 refuses the command's INT96 times.
+3 million events with string IDs and ISO times took 3.9 to 7.0 s, and 4.9 to 6.9 s with 0.4.0, in eight imports each on a busy machine.
 
 **Test.** `EventTimesTest`, `CellReadingsTest`, `RowRecordsTest`, `TableImportTest.readsTheItemsOfAnUnsignedListWithoutASign` and `refusesAnInt96TimeWhoseDateDependsOnItsUnknownZone`.

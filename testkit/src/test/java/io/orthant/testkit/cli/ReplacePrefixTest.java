@@ -16,6 +16,7 @@ import io.orthant.client.api.ReplacedPrefix;
 import io.orthant.client.api.TableColumns;
 import io.orthant.client.api.TagCount;
 import io.orthant.client.api.Update;
+import io.orthant.server.ExpectedToFail;
 import io.orthant.testkit.cluster.TestCluster;
 import java.io.IOException;
 import java.io.InputStream;
@@ -168,6 +169,23 @@ class ReplacePrefixTest {
 
         assertThat(client.count("ANY(race:*)")).isEqualTo(1);
         assertThat(readCounts("race:")).hasSize(TAG_COUNT);
+    }
+
+    @Test
+    @ExpectedToFail(
+            reason = "each prefix orders only its own replaces",
+            message = "Expecting code to raise a throwable")
+    void laterReplaceOfALongerPrefixEndsARunningOne() {
+        Assumptions.assumeTrue(idType == IdType.INTEGER);
+        ThrowingConsumer<Integer> overtaker = partNumber -> {
+            if (partNumber == 2) {
+                client.importData(
+                        ImportParameters.ofPrefix(ImportFormat.CSV, new ReplacedPrefix("nested:1"), false, true),
+                        (HEADER + "2,nested:1\n").getBytes(StandardCharsets.UTF_8));
+            }
+        };
+
+        assertThatThrownBy(() -> runReplace("nested:", 1, overtaker)).hasMessageContaining("a later replace");
     }
 
     @Test

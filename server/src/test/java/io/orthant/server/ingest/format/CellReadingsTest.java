@@ -7,11 +7,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.orthant.client.api.IdType;
 import io.orthant.client.api.RowRules;
 import io.orthant.client.api.TableColumns;
+import io.orthant.server.ExpectedToFail;
 import io.orthant.server.ingest.batch.IdScheme;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -85,6 +87,13 @@ class CellReadingsTest {
     void acceptsAnIdThatOnlyResemblesThose(String cell) throws IOException {
         assertThat(countPairs("user_id\nann\n" + cell + "\n", "a", TableColumns.DEFAULT))
                 .isEqualTo(2);
+    }
+
+    @Test
+    @ExpectedToFail(reason = "quotes state that the text is the ID", message = "Expecting code to raise a throwable")
+    void refusesAPlaceholderFromAWriterThatQuotesEveryField() {
+        assertThatThrownBy(() -> countPairs("\"user_id\"\n\"ann\"\n\"undefined\"\n", "a", TableColumns.DEFAULT))
+                .hasMessageStartingWith("line 3");
     }
 
     private void assertRefusedId(String cell) {
