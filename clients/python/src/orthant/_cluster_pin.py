@@ -2,11 +2,11 @@
 
 from __future__ import annotations
 
-import threading
 from collections.abc import Sequence
 from http import HTTPStatus
 from http.client import HTTPResponse
 
+from ._process import ProcessLock
 from .errors import ConnectError, WrongClusterError
 
 CLUSTER_HEADER = "Orthant-Cluster"
@@ -20,7 +20,7 @@ class ClusterPin:
         self._configured_urls = {url.rstrip("/") for url in configured_urls}
         self._headers: dict[str, str] = {}
         self._previous_ids: set[str] = set()
-        self._lock = threading.Lock()
+        self._lock = ProcessLock()
 
     def get_headers(self) -> dict[str, str]:
         return self._headers.copy()

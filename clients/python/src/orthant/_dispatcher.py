@@ -10,12 +10,14 @@ import threading
 import time
 from collections import deque
 from collections.abc import Sequence
+from contextlib import suppress
 from dataclasses import replace
 from typing import IO
 from urllib.parse import urlsplit
 
 from ._cluster_pin import ClusterPin
 from ._endpoint import Endpoint, Kind, Request
+from ._process import ProcessLock
 from ._retry_budget import RetryBudget
 from ._transfer import Transfer
 from .errors import (
@@ -47,6 +49,7 @@ _MIN_HEDGE_SECONDS = {Kind.COUNT: 0.05, Kind.SCAN: 1.0, Kind.EXPORT_PART: 1.0, K
 _TOKENS_PER_SUCCESS = 0.1
 _MAX_TOKENS = 10.0
 _LATENCY_SAMPLE_COUNT = 32
+_NODE_CHECK = Request(Kind.SCAN, "/healthz", None, 5.0)
 
 
 class Dispatcher:
@@ -58,7 +61,7 @@ class Dispatcher:
         self._cluster = ClusterPin(urls)
         self._configured = [Endpoint(url, token, tls, self._cluster) for url in urls]
         self._discovered: list[Endpoint] = []
-        self._lock = threading.Lock()
+        self._lock = ProcessLock()
         self._latencies: dict[Kind, deque[float]] = {kind: deque(maxlen=_LATENCY_SAMPLE_COUNT) for kind in Kind}
         self._tokens = _MAX_TOKENS
         self.retry_budget = RetryBudget()
@@ -86,6 +89,16 @@ class Dispatcher:
             key=lambda endpoint: (endpoint.is_suspected, endpoint.url not in preferred_urls),
             default=None,
         )
+
+    def find_answering_endpoint(self, preferred: Endpoint) -> Endpoint:
+        """Return ``preferred``, unless another node is the first to answer a hedged request."""
+        if len(self._configured) + len(self._discovered) == 1:
+            return preferred
+        call = _Call(self, _NODE_CHECK, [preferred.url])
+        # The request that follows reports the error.
+        with suppress(OrthantError):
+            call.run().close()
+        return call.winning_endpoint or preferred
 
     def get_hedge_delay(self, kind: Kind) -> float:
         """Return twice the recent 90th percentile of latency, in seconds."""
@@ -144,6 +157,7 @@ class _Call:
         self._backoff_count = 0
         self._failover_count = 0
         self._has_retry_token = False
+        self.winning_endpoint: Endpoint | None = None
 
     def run(self) -> IO[bytes]:
         try:
@@ -195,6 +209,7 @@ class _Call:
                     late_endpoint.suspect()
                 self._dispatcher.record_success(self._request.kind, time.monotonic() - sent_time, len(late_endpoints))
                 self._dispatcher.retry_budget.record_success(self._has_retry_token)
+                self.winning_endpoint = endpoint
                 return outcome
             self._handle_failure(endpoint, outcome)
 
@@ -209,6 +224,10 @@ class _Call:
         if self._pending and not is_failover and not self._dispatcher.try_acquire_token():
             return
         self._tried.append(endpoint)
+        if self._request.kind is Kind.COMMAND:
+            # A command is not hedged, so a silent node would stall it for minutes.
+            endpoint = self._dispatcher.find_answering_endpoint(endpoint)
+            self._tried.append(endpoint)
         transfer = self._pending[endpoint] = Transfer()
         threading.Thread(target=self._run_attempt, args=(endpoint, transfer), daemon=True).start()
 

@@ -3,8 +3,9 @@
 from __future__ import annotations
 
 import random
-import threading
 import time
+
+from ._process import ProcessLock
 
 _MAX_TOKENS = 50.0
 _TOKENS_PER_SUCCESS = 0.1
@@ -17,7 +18,7 @@ class RetryBudget:
     """A retry takes a token, and returns it if it succeeds, so only failed retries are limited. Thread-safe."""
 
     def __init__(self) -> None:
-        self._lock = threading.Lock()
+        self._lock = ProcessLock()
         self._tokens = _MAX_TOKENS
         self._refill_time = time.monotonic()
 

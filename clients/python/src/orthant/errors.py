@@ -98,6 +98,10 @@ class ForbiddenError(OrthantError):
     code = "forbidden"
 
 
+class NotFoundError(OrthantError):
+    code = "not_found"
+
+
 class ConflictError(OrthantError):
     code = "conflict"
 

@@ -75,7 +75,7 @@ final class Call {
     private final List<Endpoint> tried = new ArrayList<>(2);
     private long deadlineNanos;
     private @Nullable Future<?> timer;
-    private volatile @Nullable SpooledBody spooledResult;
+    private volatile @Nullable Attempt winningAttempt;
 
     /** A node's refusal of a write. It is the call's outcome only if no other attempt has applied or can apply. */
     private @Nullable OrthantException refusal;
@@ -113,7 +113,12 @@ final class Call {
 
     /** Returns the body of an export part, once the call has succeeded. */
     SpooledBody getSpooledResult() {
-        return Objects.requireNonNull(spooledResult);
+        return Objects.requireNonNull(Objects.requireNonNull(winningAttempt).spool);
+    }
+
+    /** Returns the node that has answered, once the call has succeeded. */
+    Endpoint getWinningEndpoint() {
+        return Objects.requireNonNull(winningAttempt).endpoint;
     }
 
     /** Does nothing if the call itself has reported the failure. */
@@ -185,9 +190,26 @@ final class Call {
         }
         if (failure != null) {
             result.completeExceptionally(failure);
+        } else if (attempt != null && request.kind() == RequestKind.COMMAND) {
+            sendToAnsweringNode(attempt, attemptRemaining);
         } else if (attempt != null) {
             send(attempt, attemptRemaining);
         }
+    }
+
+    /** A command is not hedged, so a silent node would stall it for minutes. Some commands are for nodes that are not ready. */
+    private void sendToAnsweringNode(Attempt planned, Duration remaining) {
+        dispatcher.findAnsweringEndpoint(planned.endpoint, "/healthz").thenAccept(endpoint -> {
+            Attempt attempt = new Attempt(endpoint, System.nanoTime(), planned.response, null);
+            synchronized (this) {
+                if (isFinished) {
+                    return;
+                }
+                pending.set(pending.indexOf(planned), attempt);
+                tried.add(endpoint);
+            }
+            send(attempt, remaining);
+        });
     }
 
     /** A call that could not hedge tries again soon, since the hedge of another call may expose its node meanwhile. */
@@ -280,8 +302,8 @@ final class Call {
                     dispatcher.getEndpoints().suspectZoneIfSilent(loser.endpoint);
                 }
             }
+            winningAttempt = winner;
             if (winner.spool != null) {
-                spooledResult = winner.spool;
                 pending.remove(winner);
                 abortPendingAttempts();
             }
@@ -297,7 +319,7 @@ final class Call {
         }
         boolean isNotApplied = code == ErrorCode.OVERLOADED
                 || HttpTransport.isConnectFailure(failure)
-                || failure.getFailedRanges().equals(REJECTED_EVERYWHERE);
+                || isRejectedEverywhere(failure);
         OrthantException finalFailure = null;
         synchronized (this) {
             if (isFinished || !pending.remove(attempt)) {
@@ -341,6 +363,10 @@ final class Call {
         } else {
             result.completeExceptionally(finalFailure);
         }
+    }
+
+    static boolean isRejectedEverywhere(OrthantException failure) {
+        return failure.getFailedRanges().equals(REJECTED_EVERYWHERE);
     }
 
     /** Keeps the most informative failure. One that says "nothing was applied" must not hide a partial write. */

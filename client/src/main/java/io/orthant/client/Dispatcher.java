@@ -82,6 +82,19 @@ final class Dispatcher implements AutoCloseable {
         return Futures.mapResult(startCall(call), ignored -> call.getSpooledResult());
     }
 
+    /**
+     * Returns {@code preferred}, unless another node is the first to answer a hedged GET of {@code target} with 200. It never fails,
+     * so that the request that follows reports the error.
+     */
+    CompletableFuture<Endpoint> findAnsweringEndpoint(Endpoint preferred, String target) {
+        if (endpoints.getEndpointCount() == 1 || !isRetrying()) {
+            return CompletableFuture.completedFuture(preferred);
+        }
+        Request request = new Request(target, Request.JSON, null, options.queryTimeout, RequestKind.NODE_CHECK);
+        Call call = new Call(this, request, List.of(preferred));
+        return call.start().handle((body, failure) -> failure == null ? call.getWinningEndpoint() : preferred);
+    }
+
     private CompletableFuture<byte[]> startCall(Call call) {
         if (callCount.incrementAndGet() > MAX_CALLS_IN_FLIGHT) {
             callCount.decrementAndGet();

@@ -104,6 +104,10 @@ final class EndpointPool {
                 scan(all, index, List.of(), Requirement.HEALTHY), all.get(index % all.size()));
     }
 
+    int getEndpointCount() {
+        return configured.size() + discovered.size();
+    }
+
     /** Returns the known endpoints among {@code urls}, in that order. */
     List<Endpoint> find(List<String> urls) {
         return urls.stream()

@@ -5,7 +5,6 @@ import io.orthant.client.api.ExportPlan;
 import io.orthant.client.api.IdType;
 import io.orthant.client.api.QueryOptions;
 import java.io.BufferedOutputStream;
-import java.io.BufferedReader;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.DataInputStream;
@@ -13,7 +12,6 @@ import java.io.DataOutputStream;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.InputStreamReader;
 import java.io.OutputStream;
 import java.io.SequenceInputStream;
 import java.io.UncheckedIOException;
@@ -21,7 +19,6 @@ import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Deque;
 import java.util.Iterator;
 import java.util.List;
@@ -32,6 +29,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -66,12 +64,14 @@ public final class Export {
     /** An isolated ID takes ten times its serialized size on the heap, so a large part is decoded in pieces. */
     private static final int BUCKETS_PER_BITMAP = 64;
 
-    private static final int IDS_PER_STREAMED_PART = 16_384;
+    /** At 37 bytes per UUID, a larger text stream exceeds what an export holds back, and is passed on as it arrives. */
+    private static final long MAX_HELD_TEXT_ID_COUNT = PartSpool.MAX_BYTES / 37;
 
     private final Dispatcher dispatcher;
     private final String expression;
     private final Duration timeout;
     private final Supplier<ExportPlan> planner;
+    private final Function<ExportFormat, byte[]> streamBodyEncoder;
     private final Supplier<InputStream> textStreamOpener;
     private final AtomicInteger outdatedPlanCount = new AtomicInteger();
     private volatile ExportPlan plan;
@@ -84,7 +84,9 @@ public final class Export {
             String expression,
             Duration timeout,
             Supplier<ExportPlan> planner,
+            Function<ExportFormat, byte[]> streamBodyEncoder,
             Supplier<InputStream> textStreamOpener) {
+        this.streamBodyEncoder = streamBodyEncoder;
         this.textStreamOpener = textStreamOpener;
         this.dispatcher = dispatcher;
         this.expression = expression;
@@ -198,9 +200,14 @@ public final class Export {
     }
 
     private void forEachText(Consumer<ByteBuffer> action) {
-        if (!tryFetchParts(ExportFormat.TEXT, body -> readTextPart(body, action), null)) {
-            readStream(ids ->
-                    action.accept(ByteBuffer.wrap((String.join("\n", ids) + "\n").getBytes(StandardCharsets.UTF_8))));
+        Consumer<SpooledBody> partReader = body -> readText(() -> new EndMarkerInputStream(body.openStream()), action);
+        if (tryFetchParts(ExportFormat.TEXT, partReader, null)) {
+            return;
+        }
+        if (plan.count() <= MAX_HELD_TEXT_ID_COUNT) {
+            fetchStream(ExportFormat.TEXT, partReader);
+        } else {
+            readText(textStreamOpener::get, action);
         }
     }
 
@@ -210,8 +217,7 @@ public final class Export {
                     ErrorCode.INVALID_REQUEST, "the cluster has string IDs, which can be exported only as text");
         }
         if (!tryFetchParts(ExportFormat.ROARING64, body -> readBitmapPart(body, action), outputReset)) {
-            readStream(ids -> action.accept(Roaring64NavigableMap.bitmapOf(
-                    ids.stream().mapToLong(Long::parseLong).toArray())));
+            fetchStream(ExportFormat.ROARING64, body -> readBitmapPart(body, action));
         }
     }
 
@@ -259,26 +265,20 @@ public final class Export {
         }
     }
 
-    private void readStream(Consumer<List<String>> action) {
-        try (BufferedReader reader =
-                new BufferedReader(new InputStreamReader(textStreamOpener.get(), StandardCharsets.UTF_8))) {
-            List<String> ids = new ArrayList<>();
-            for (String line = reader.readLine(); line != null; ) {
-                ids.add(line);
-                line = reader.readLine();
-                if (line == null || ids.size() == IDS_PER_STREAMED_PART) {
-                    action.accept(ids);
-                    ids.clear();
-                }
-            }
-        } catch (IOException e) {
-            throw new OrthantException(ErrorCode.TRANSPORT, "the export stream failed: " + e.getMessage(), e);
+    /** Fetches the whole audience like one part, so that another node repeats it if its node fails. */
+    private void fetchStream(ExportFormat format, Consumer<SpooledBody> action) {
+        try (SpooledBody body = Dispatcher.await(downloadBody(streamBodyEncoder.apply(format), List.of()))) {
+            action.accept(body);
         }
     }
 
+    private interface StreamOpener {
+        InputStream openStream() throws IOException;
+    }
+
     /** Passes on blocks of whole lines. */
-    private static void readTextPart(SpooledBody body, Consumer<ByteBuffer> action) {
-        try (InputStream text = new EndMarkerInputStream(body.openStream())) {
+    private static void readText(StreamOpener opener, Consumer<ByteBuffer> action) {
+        try (InputStream text = opener.openStream()) {
             for (byte[] start = text.readNBytes(TEXT_BLOCK_BYTES);
                     start.length > 0;
                     start = text.readNBytes(TEXT_BLOCK_BYTES)) {
@@ -339,13 +339,17 @@ public final class Export {
         QueryOptions query = new QueryOptions(part.fromId(), part.toId(), true, timeout);
         // A truncated bitmap fails to deserialize, so it needs no end marker.
         byte[] body = Bodies.encodeExport(expression, format, format == ExportFormat.TEXT, version, query, timeout);
+        return downloadBody(body, dispatcher.getEndpoints().find(part.urls()));
+    }
+
+    private CompletableFuture<SpooledBody> downloadBody(byte[] body, List<Endpoint> preferred) {
         Request request = new Request(
                 "/v1/export",
                 Request.JSON,
                 body,
                 timeout.multipliedBy(TRANSFER_TIMEOUT_FACTOR),
                 RequestKind.EXPORT_PART);
-        return dispatcher.download(request, dispatcher.getEndpoints().find(part.urls()));
+        return dispatcher.download(request, preferred);
     }
 
     private final class PartIterator implements Iterator<SpooledBody>, AutoCloseable {

@@ -26,6 +26,9 @@ final class ImportSender {
     /** A node writes the sums of events only after the whole body, and sends nothing meanwhile. */
     private static final int EVENTS_TIMEOUT_FACTOR = 120;
 
+    /** A stream below this size is kept in memory, so that it can be sent again. */
+    private static final int REPEATABLE_STREAM_BYTES = 1 << 20;
+
     private final Dispatcher dispatcher;
     private final Duration timeout;
     private final ImportProducers producers = new ImportProducers();
@@ -55,14 +58,19 @@ final class ImportSender {
 
     ImportResponse importStream(ImportParameters parameters, InputStream body) throws IOException {
         InputStream content = new BufferedInputStream(body.equals(System.in) ? new PipeInputStream(body) : body);
-        content.mark(ImportProducers.IDENTIFYING_BYTES);
-        Identity identity = Identity.of(parameters, content.readNBytes(ImportProducers.IDENTIFYING_BYTES));
+        content.mark(REPEATABLE_STREAM_BYTES);
+        byte[] start = content.readNBytes(REPEATABLE_STREAM_BYTES);
         content.reset();
-        Permit permit = awaitPermit(identity);
+        Permit permit = awaitPermit(Identity.of(parameters, start));
         boolean hasSucceeded = false;
         try {
-            ImportResponse response =
-                    uploadStream(createTarget(parameters, permit), content, getStallTimeout(parameters));
+            String target = createTarget(parameters, permit);
+            Duration stallTimeout = getStallTimeout(parameters);
+            ImportResponse response = Bodies.parse(
+                    start.length < REPEATABLE_STREAM_BYTES
+                            ? Dispatcher.await(sendBytes(target, start, stallTimeout))
+                            : uploadStream(target, content, stallTimeout),
+                    ImportResponse.class);
             hasSucceeded = true;
             return response;
         } finally {
@@ -93,17 +101,18 @@ final class ImportSender {
         return dispatcher.send(request, List.of(dispatcher.getEndpoints().chooseAny()));
     }
 
-    private ImportResponse uploadStream(String target, InputStream body, Duration stallTimeout) throws IOException {
+    private byte[] uploadStream(String target, InputStream body, Duration stallTimeout) throws IOException {
         dispatcher.refreshMembers();
         List<Endpoint> unreachable = new ArrayList<>();
         Endpoint endpoint = dispatcher.getEndpoints().chooseAny();
         while (true) {
+            unreachable.add(endpoint);
+            // The body can be read only once, so a node that is silent or starting must not get it.
+            endpoint = Dispatcher.await(dispatcher.findAnsweringEndpoint(endpoint, "/readyz"));
             try {
-                return Bodies.parse(
-                        dispatcher.getTransport().upload(endpoint.url, target, body, stallTimeout),
-                        ImportResponse.class);
+                return dispatcher.getTransport().upload(endpoint.url, target, body, stallTimeout);
             } catch (OrthantException e) {
-                if (e.getCode() == ErrorCode.TRANSPORT) {
+                if (e.getCode() == ErrorCode.TRANSPORT || Call.isRejectedEverywhere(e)) {
                     endpoint.suspect();
                 }
                 unreachable.add(endpoint);

@@ -217,6 +217,8 @@ public abstract sealed class QueryClient permits WriteClient {
                 expression,
                 getTimeout(query),
                 planner,
+                format -> Bodies.encodeExport(
+                        expression, format, format == ExportFormat.TEXT, null, query, getTimeout(query)),
                 () -> openExportStream(expression, ExportFormat.TEXT, query));
         await(dispatcher.refreshMembers().copy());
         return export;

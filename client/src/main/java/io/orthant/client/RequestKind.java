@@ -10,6 +10,8 @@ enum RequestKind {
     SCAN(1_000, 250),
     /** One range of an export. Its response is spooled, and it is late only while no bytes arrive. */
     EXPORT_PART(1_000, 250),
+    /** Finds a node that answers, for a request that cannot be hedged. Its latency includes opening the connection. */
+    NODE_CHECK(500, 250),
     /** A write with a producer ID and a sequence, whose duplicates the ranges discard. A hedge costs log space. */
     UPDATE(500, 200),
     /** A save, drop or delete. It is deduplicated like an update, but can take seconds. */
@@ -34,6 +36,6 @@ enum RequestKind {
     }
 
     boolean isQuery() {
-        return this == COUNT || this == SCAN || this == EXPORT_PART;
+        return this == COUNT || this == SCAN || this == EXPORT_PART || this == NODE_CHECK;
     }
 }

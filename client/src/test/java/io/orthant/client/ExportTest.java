@@ -23,6 +23,8 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.roaringbitmap.longlong.Roaring64NavigableMap;
 
 @Timeout(60)
@@ -95,7 +97,7 @@ class ExportTest extends StubNodeFixture {
         ExportPlan plan = new ExportPlan(60, parts, null, null, "1", IdType.STRING);
         try (Dispatcher dispatcher = new Dispatcher(options)) {
             // The part's timeout is 2 s.
-            Export export = new Export(dispatcher, "a", Duration.ofMillis(167), () -> plan, () -> null);
+            Export export = new Export(dispatcher, "a", Duration.ofMillis(167), () -> plan, format -> null, () -> null);
 
             assertThat(export.writeTo(new ByteArrayOutputStream(), ExportFormat.TEXT))
                     .isEqualTo(60);
@@ -130,6 +132,31 @@ class ExportTest extends StubNodeFixture {
 
         assertThat(output.toString(StandardCharsets.UTF_8))
                 .isEqualTo("1-0\n".repeat(400_000) + "1-1\n".repeat(400_000));
+    }
+
+    @ParameterizedTest
+    @EnumSource(IdType.class)
+    void streamAfterOutdatedPlansIsRepeatedIfItIsCut(IdType idType) throws IOException {
+        AtomicInteger streamCount = new AtomicInteger();
+        StubNode node = startExporter(idType, (exchange, body) -> {
+            if (Json.MAPPER.readTree(body).hasNonNull("version")) {
+                StubNode.respond(409, "{\"code\": \"conflict\", \"detail\": \"saved\"}")
+                        .handle(exchange, body);
+                return;
+            }
+            byte[] content = body.contains("roaring64")
+                    ? encodeBitmap(1, 2)
+                    : ("1\n2\n" + END_MARKER).getBytes(StandardCharsets.UTF_8);
+            exchange.sendResponseHeaders(200, content.length);
+            exchange.getResponseBody().write(content, 0, streamCount.getAndIncrement() == 0 ? 2 : content.length);
+            exchange.getResponseBody().flush();
+            exchange.close();
+        });
+        ByteArrayOutputStream output = new ByteArrayOutputStream();
+
+        connect(node).export("a", QueryOptions.DEFAULT).writeTo(output, ExportFormat.TEXT);
+
+        assertThat(output.toString(StandardCharsets.UTF_8)).isEqualTo("1\n2\n");
     }
 
     /** Each part has 1.6 MB of lines with the number of its plan and its own index. */

@@ -78,7 +78,7 @@ final class StubNode implements AutoCloseable {
                 send(exchange, 200, Json.MAPPER.writeValueAsBytes(new NodesResponse(nodes)));
                 return;
             }
-            if (!path.equals("/readyz")) {
+            if (!path.equals("/readyz") && !path.equals("/healthz")) {
                 queries.add(String.valueOf(exchange.getRequestURI().getQuery()));
                 bodies.add(body);
             }
