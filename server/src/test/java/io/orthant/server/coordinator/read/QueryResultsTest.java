@@ -46,6 +46,7 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -306,6 +307,51 @@ class QueryResultsTest {
         ExportStream stream = openExport(queries, "a", ExportFormat.TEXT, EVERYWHERE);
         assertThatThrownBy(() -> cluster.readExport(stream, ExportFormat.TEXT, () -> {
                     cluster.addUsers("a", RANGE_SIZE + 1, 2 * RANGE_SIZE - 1);
+                    cluster.getNode(cluster.listRanges().get(1).leaderNodeId())
+                            .machine()
+                            .killProcess();
+                }))
+                .hasMessageContaining("range_unavailable");
+    }
+
+    /** Any entry makes another version, also that of an election or of another tag. */
+    @ParameterizedTest
+    @CsvSource({"TEXT, false", "TEXT, true", "ROARING64, true"})
+    void exportGoesOnInANewerVersionThatHasTheSentIds(ExportFormat format, boolean needsLength) throws IOException {
+        long[] audience = LongStream.range(0, 400_000)
+                .map(value -> RANGE_COUNT * RANGE_SIZE + value * 100)
+                .toArray();
+        cluster.addUsers("a", audience);
+        ReadCluster.TestNode leader = cluster.getNode(cluster.listRanges().getLast().leaderNodeId());
+        QueryCoordinator entry =
+                cluster.getNodeExcept(List.of(leader.getNodeId())).queries();
+        ExportStream stream = simulation.awaitResult(entry.openExport("a", format, needsLength, EVERYWHERE));
+
+        long[] exported = cluster.readExport(stream, format, () -> {
+            cluster.addUsers("other", audience[0]);
+            leader.process().pause();
+        });
+
+        assertThat(exported).isEqualTo(audience);
+    }
+
+    @Test
+    void exportFailsIfANewerVersionOfTheSameSizeLacksASentId() {
+        cluster.addUsers(
+                "a",
+                LongStream.range(0, RANGE_SIZE / 8)
+                        .map(value -> RANGE_SIZE + value * 8)
+                        .toArray());
+        ExportStream stream = openExport(queries, "a", ExportFormat.TEXT, EVERYWHERE);
+        UpdateBatch change = new UpdateBatch.Builder()
+                .append(UpdateBatch.Kind.REMOVE, "a", IdSet.of(RANGE_SIZE))
+                .append(UpdateBatch.Kind.ADD, "a", IdSet.of(RANGE_SIZE + 1))
+                .build();
+        assertThatThrownBy(() -> cluster.readExport(stream, ExportFormat.TEXT, () -> {
+                    simulation.awaitResult(cluster.nodes
+                            .getFirst()
+                            .writes()
+                            .update(change, WriteOptions.withTimeout(ReadCluster.ADMIN_TIMEOUT)));
                     cluster.getNode(cluster.listRanges().get(1).leaderNodeId())
                             .machine()
                             .killProcess();

@@ -33,7 +33,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The ranges in which an audience has users, each read block by block from one pinned version (I3). If a version is lost,
- * the later ranges of its node are pinned again, each possibly as several; a cursor in the middle of one goes on only if the version is the same.
+ * the later ranges of its node are pinned again, each possibly as several; a cursor in the middle of one goes on only if what it has returned is unchanged.
  * All ranges agree on the saves, replaces and drops of the audience's tags. Only the event loop may call it.
  */
 public final class PinnedAudience {
@@ -92,6 +92,9 @@ public final class PinnedAudience {
         /** The version of which this cursor has returned a part, but not all. */
         private @Nullable PinnedVersion unfinishedVersion;
 
+        /** Of the blocks that this cursor has returned of {@link #unfinishedVersion}. */
+        private final BlockChecksum unfinishedChecksum = new BlockChecksum();
+
         private Cursor(Request.Content content) {
             this.content = content;
         }
@@ -114,7 +117,8 @@ public final class PinnedAudience {
             if (unfinishedVersion != null
                     && (entry == null
                             || !unfinishedVersion.equals(entry.getValue().getVersion()))) {
-                return CompletableFuture.failedFuture(createVersionLost(unfinishedVersion.interval()));
+                return adoptNewVersion(unfinishedVersion.interval(), context)
+                        .thenCompose(_ -> tryReadBlock(maxIdCount, context));
             }
             if (entry == null) {
                 return CompletableFuture.completedFuture(null);
@@ -123,6 +127,31 @@ public final class PinnedAudience {
             return batch.getPartCount() > 1
                     ? readBatch(batch, entry.getValue(), maxIdCount, context)
                     : readPart(entry.getValue(), maxIdCount, context);
+        }
+
+        /** Reads the returned part of {@code interval} again. If it is unchanged, the whole range is that of the new version. */
+        private CompletableFuture<Void> adoptNewVersion(IdInterval interval, ReadContext context) {
+            Cursor replay = openCursor(content);
+            replay.nextId = interval.firstId();
+            return replay.skipBlocks(nextId, context)
+                    .whenComplete((_, _) -> cursors.remove(replay))
+                    .thenRun(() -> {
+                        if (replay.unfinishedVersion == null
+                                || !replay.unfinishedVersion.interval().equals(interval)
+                                || replay.nextId != nextId
+                                || replay.unfinishedChecksum.getValue() != unfinishedChecksum.getValue()) {
+                            throw createVersionLost(interval);
+                        }
+                        unfinishedVersion = replay.unfinishedVersion;
+                    });
+        }
+
+        /** Reads up to {@code endId}, or to the end of the next range. */
+        private CompletableFuture<Void> skipBlocks(long endId, ReadContext context) {
+            return readBlock(Integer.MAX_VALUE, context)
+                    .thenCompose(_ -> unfinishedVersion != null && nextId < endId
+                            ? skipBlocks(endId, context)
+                            : CompletableFuture.allOf());
         }
 
         private RangeBatch planBatch(int maxIdCount, ReadContext context) {
@@ -194,6 +223,11 @@ public final class PinnedAudience {
         private void advance(Part part, Response.IdBlock block, ReadContext context) {
             long lastId = part.tile().getInterval().lastId();
             Long resumeId = block.nextId();
+            if (resumeId == null) {
+                unfinishedChecksum.reset();
+            } else {
+                unfinishedChecksum.addBlock(block);
+            }
             unfinishedVersion = resumeId == null ? null : part.tile().toPinnedVersion();
             isAtEnd = resumeId == null && lastId == Long.MAX_VALUE;
             nextId = resumeId == null ? lastId + 1 : resumeId;
@@ -296,12 +330,9 @@ public final class PinnedAudience {
         return isSummarized && cursors.stream().anyMatch(cursor -> cursor.hasBegun(part));
     }
 
-    /** Returns whether the output can probably go on with {@code tiles}. The encoder still checks its summary. */
+    /** Returns whether the output can probably go on with {@code tiles}. The cursor and the encoder still check that. */
     private boolean isEquivalent(Part part, List<Tile> tiles) {
-        if (isUnfinished(part)) {
-            return tiles.getFirst().toPinnedVersion().equals(part.getVersion());
-        }
-        return !isAnnounced(part)
+        return !(isUnfinished(part) || isAnnounced(part))
                 || tiles.stream().mapToLong(PinnedAudience::countIds).sum() == part.getIdCount();
     }
 
