@@ -189,7 +189,7 @@ class ExportTest extends StubNodeFixture {
         });
     }
 
-    private static byte[] encodeBitmap(long... userIds) throws IOException {
+    static byte[] encodeBitmap(long... userIds) throws IOException {
         ByteArrayOutputStream bytes = new ByteArrayOutputStream();
         Roaring64NavigableMap.bitmapOf(userIds).serializePortable(new DataOutputStream(bytes));
         return bytes.toByteArray();

@@ -60,6 +60,11 @@ class OrthantClientTest extends StubNodeFixture {
                 } else if (body.contains("version")) {
                     respond(409, "{\"code\": \"conflict\", \"detail\": \"saved\"}")
                             .handle(exchange, body);
+                } else if (body.contains("roaring64")) {
+                    StubNode.send(
+                            exchange,
+                            200,
+                            ExportTest.encodeBitmap(LongStream.range(0, 40_000).toArray()));
                 } else {
                     respond(200, text + "\tend of export\n").handle(exchange, body);
                 }

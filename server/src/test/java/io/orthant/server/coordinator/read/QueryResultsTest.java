@@ -322,7 +322,8 @@ class QueryResultsTest {
                 .map(value -> RANGE_COUNT * RANGE_SIZE + value * 100)
                 .toArray();
         cluster.addUsers("a", audience);
-        ReadCluster.TestNode leader = cluster.getNode(cluster.listRanges().getLast().leaderNodeId());
+        ReadCluster.TestNode leader =
+                cluster.getNode(cluster.listRanges().getLast().leaderNodeId());
         QueryCoordinator entry =
                 cluster.getNodeExcept(List.of(leader.getNodeId())).queries();
         ExportStream stream = simulation.awaitResult(entry.openExport("a", format, needsLength, EVERYWHERE));
