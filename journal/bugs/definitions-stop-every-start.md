@@ -18,7 +18,7 @@ A start also writes all images before it deletes the old log, each with its own 
 
 [Catalogs consist of shared chunks](../catalog-chunks.md), on the heap and in each log file. Besides:
 
-- A start deletes log files that hold no intact batch, if the log is otherwise intact.
+- A start deletes log files that hold no intact batch, if the log is otherwise intact. The first attempt did so while it loaded the replicas, which was too late: with `--anchor-dir` on the full disk, the start had already failed. On a full disk it is now the first step.
 - The thresholds of free space rise by the size of the images, which covers producer IDs and tag records too.
 - A low disk refuses a change of definitions above 1 KiB, since each range logs it.
 - Ranges share a staged change on the heap.
@@ -29,4 +29,4 @@ A node becomes read-only earlier, by the size of its images. A snapshot's catalo
 
 ## Tests
 
-`CatalogTest` and `SharedDefinitionsTest`. The directories that both cases left on 0.4.0 opened with the same heap and disk.
+`CatalogTest`, `SharedDefinitionsTest` and `WriteAheadLogTest`. The directories that both cases left on 0.4.0 opened with the same heap and disk.

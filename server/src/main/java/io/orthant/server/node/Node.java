@@ -1,5 +1,6 @@
 package io.orthant.server.node;
 
+import io.orthant.server.wal.LogReader;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.binder.jvm.JvmGcMetrics;
 import io.micrometer.core.instrument.binder.jvm.JvmMemoryMetrics;
@@ -184,6 +185,7 @@ public final class Node implements AutoCloseable {
         NodeAddresses addresses = NodeAddresses.resolve(options, security);
         DirectoryDisk disk = addResource(DirectoryDisk.open(options.dataDirectory()));
         DuplicateMarker.requireNoMarker(disk, options.dataDirectory(), options.nodeId());
+        LogReader.freeSpaceForStart(disk);
         AnchorFiles anchors = addResource(
                 isTemporary
                         ? AnchorFiles.createDisabled(options.dataDirectory())

@@ -31,6 +31,15 @@ public final class LogReader {
             List<String> tornFileNames) {
         public static final Content EMPTY =
                 new Content(List.of(), 0, 1, LogCondition.INTACT, LogFormat.VERSION, List.of());
+
+        /** A start that has filled the disk leaves such a file. Those of a damaged log stay, since they may have had batches. */
+        public void deleteTornFiles(Disk disk) throws IOException {
+            if (condition == LogCondition.INTACT) {
+                for (String name : tornFileNames) {
+                    disk.deleteFile(name);
+                }
+            }
+        }
     }
 
     private record Batch(Header header, ByteBuffer body) {}
@@ -47,7 +56,21 @@ public final class LogReader {
     /** An intact log of an earlier version may have no end marker. */
     private static final int FIRST_VERSION_WITH_MARKER = 2;
 
+    /** What a start writes before it reads the log. */
+    private static final long START_BYTES = 32 << 20;
+
     private LogReader() {}
+
+    /** Deletes the torn files now if the disk is too full for the steps of a start that precede {@link #readLog}. */
+    public static void freeSpaceForStart(Disk disk) throws IOException {
+        if (disk.getFreeBytes() < START_BYTES) {
+            try (Arena arena = Arena.ofConfined()) {
+                readLog(disk, arena).deleteTornFiles(disk);
+            } catch (CorruptLogException _) {
+                // The start reports the damage when it reads the log again.
+            }
+        }
+    }
 
     /** The returned records live in {@code arena}. */
     public static Content readLog(Disk disk, Arena arena) throws IOException {

@@ -49,6 +49,23 @@ class WriteAheadLogTest {
     }
 
     @Test
+    void freesAFullDiskOfATornFileUnlessTheLogIsDamaged() throws IOException {
+        writeItems(3, Long.MAX_VALUE);
+        String tornName = LogFormat.toFileName(2);
+        machine.getDisk().setContent(tornName, new byte[BATCH_BYTES]);
+        new EndMarker(environment.disk()).writeSequence(4);
+        machine.getDisk().setFreeBytes(BATCH_BYTES);
+        LogReader.freeSpaceForStart(environment.disk());
+        assertThat(LogReader.listFiles(environment.disk())).containsExactly(FIRST_FILE, tornName);
+
+        new EndMarker(environment.disk()).writeSequence(3);
+        LogReader.freeSpaceForStart(environment.disk());
+
+        assertThat(LogReader.listFiles(environment.disk())).containsExactly(FIRST_FILE);
+        assertThat(readNumbers()).containsExactly(0, 1, 2);
+    }
+
+    @Test
     void ignoresALastBatchThatIsTornAtAnyByte() throws IOException {
         writeItems(3, Long.MAX_VALUE);
         String name = LogFormat.toFileName(1);

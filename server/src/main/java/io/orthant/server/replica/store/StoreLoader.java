@@ -159,12 +159,7 @@ public final class StoreLoader {
         if (image != null && !image.nodeId().equals(nodeId)) {
             throw new IOException("the data directory belongs to node " + image.nodeId() + ", not to " + nodeId);
         }
-        if (log.condition() == LogCondition.INTACT) {
-            // A start that failed for lack of disk space leaves one.
-            for (String name : log.tornFileNames()) {
-                disk.deleteFile(name);
-            }
-        }
+        log.deleteTornFiles(disk);
         List<String> unusedNames = new ArrayList<>(SegmentFiles.listNames(disk));
         unusedNames.removeAll(listFileNames(replicas.values(), _ -> true));
         for (String name : unusedNames) {
