@@ -153,6 +153,20 @@ export function postJson(path, body, signal) {
 }
 
 /**
+ * Returns the response to a query as CSV, with the timeout of `postJson`.
+ * @param {string} path
+ * @param {Record<string, unknown>} body
+ */
+export async function postForCsv(path, body) {
+  const timeout = AbortSignal.timeout(DEFAULT_TIMEOUT_MILLIS + TIMEOUT_MARGIN_MILLIS);
+  try {
+    return await (await sendRequest(path, { ...body, format: "csv" }, timeout)).blob();
+  } catch (error) {
+    throw error instanceof ApiError ? error : createTransportError();
+  }
+}
+
+/**
  * @param {{ prefix?: string, from_tag?: string }} selection
  * @param {number} limit
  * @param {AbortSignal} [signal]

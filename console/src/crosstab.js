@@ -12,7 +12,7 @@ const MAX_COLUMN_COUNT = 50;
  * @param {string} expression
  * @param {string[]} dimensions
  * @param {string} value what the cells add up, or "" to count
- * @param {AbortSignal} signal
+ * @param {AbortSignal} [signal]
  * @returns {Promise<import("./reports-view.js").Report>}
  */
 export async function loadCrosstab(expression, dimensions, value, signal) {

@@ -46,7 +46,7 @@ export class DefinitionsView {
     const text = this.#search.value.trim().replace(/^@/, "").normalize("NFC").toLowerCase();
     this.#panel.load(delayMillis, async (signal) => {
       const matches = (await listDefinitions("", signal)).filter(({ name, description, expression, owner }) =>
-        [name, description, expression, owner].some((field) => field.toLowerCase().includes(text)),
+        [name, quoteTag(name), description, expression, owner].some((field) => field.toLowerCase().includes(text)),
       );
       if (matches.length === 0) {
         return createPlaceholder(
@@ -82,7 +82,7 @@ export class DefinitionsView {
         "div",
         { className: "actions" },
         createButton("Edit", () => this.#dialogs.openEditor(definition)),
-        createButton("Delete", () => this.#dialogs.openDeletion(definition.name)),
+        createButton("Delete", () => this.#dialogs.openDeletion(definition)),
       ),
     ];
   }

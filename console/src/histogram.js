@@ -14,11 +14,11 @@ const VALUE_LIMIT = 1e12;
  * @param {string} expression
  * @param {string} value
  * @param {string} boundsText numbers between commas, semicolons or spaces; "" chooses them
- * @param {AbortSignal} signal
+ * @param {AbortSignal} [signal]
  * @returns {Promise<import("./reports-view.js").Report>}
  */
 export async function loadHistogram(expression, value, boundsText, signal) {
-  let bounds = boundsText.split(/[\s,;]+/).filter(Boolean);
+  let bounds = parseBounds(boundsText);
   if (bounds.length === 0) {
     const { minimum = "0", maximum = "0", sum } = await postJson("aggregate", { expression, value }, signal);
     bounds = chooseBounds(Number(minimum), Number(maximum), !`${minimum}${maximum}${sum}`.includes("."));
@@ -56,6 +56,27 @@ export async function loadHistogram(expression, value, boundsText, signal) {
     createTable("breakdown-table", ["Value", "", "Users", "Share"], rows),
   ];
   return { query, response, content };
+}
+
+/**
+ * Refuses text that the browser's locale reads as other numbers, such as 1,500 in English, or 9,99 and 1.000 in German.
+ * @param {string} text
+ */
+function parseBounds(text) {
+  const parts = new Intl.NumberFormat().formatToParts(1234567.5);
+  const [group, decimal] = ["group", "decimal"].map((name) => parts.find(({ type }) => type === name)?.value ?? "");
+  const groupClass = /\s/.test(group) ? "\\s" : `[${group}]`;
+  const grouped = `[1-9]\\d{0,2}(${groupClass}\\d{2,3})*${groupClass}\\d{3}([${decimal}]\\d+)?`;
+  const localNumber = new RegExp(`^[-+]?(${grouped}${decimal === "." ? "" : `|\\d+[${decimal}]\\d+`})$`);
+  const ambiguous = [/;|,\s/, /;|,?\s/]
+    .flatMap((separator) => text.split(separator))
+    .find((item) => localNumber.test(item.trim()));
+  if (ambiguous !== undefined) {
+    throw new Error(
+      `The bounds "${ambiguous.trim()}" have two readings. Write numbers with a point for decimals and without thousands separators, and put semicolons between them: 9.99; 1500`,
+    );
+  }
+  return text.split(/[\s,;]+/).filter(Boolean);
 }
 
 /**

@@ -1,5 +1,6 @@
 // The note on a count's relative dates, and on the days that its tag ranges lack.
 
+import { createElement } from "./dom.js";
 import { formatCount } from "./format.js";
 
 const DATE = /\d{4}-(0[1-9]|1[0-2])-([0-2]\d|3[01])/g;
@@ -17,6 +18,12 @@ export function describeDates({ today, missing_days: days = [] }) {
     sentences.push(`${subject} as empty: ${runs.slice(0, MAX_RUN_COUNT).join(", ")}${rest}.`);
   }
   return sentences.join(" ");
+}
+
+/** @param {{ today?: string, missing_days?: string[] }} response */
+export function createDateNote(response) {
+  const className = response.missing_days === undefined ? "message" : "message warning";
+  return createElement("p", { className }, describeDates(response));
 }
 
 /**

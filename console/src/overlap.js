@@ -3,6 +3,7 @@
 import { isExpressionError, postJson } from "./api.js";
 import { createElement, createPlaceholder, createTable, describeError, setVariables } from "./dom.js";
 import { computeShare, formatCompact, formatCount, formatShareOf } from "./format.js";
+import { createDateNote } from "./missing-days.js";
 import { listOperands } from "./syntax.js";
 
 /** More columns do not fit beside the breakdown. */
@@ -27,7 +28,7 @@ export async function loadOverlap(expression, comparisons, signal) {
       .slice(MAX_COMPARISON_COUNT)
       .filter((other) => comparisons.includes(other))
       .map((other) => createOmission(other, `the limit is ${MAX_COMPARISON_COUNT} comparisons; remove another one`)),
-    ...(others.length === 0 ? [] : [await loadTable(expression, others.slice(0, MAX_COMPARISON_COUNT), signal)]),
+    ...(others.length === 0 ? [] : await loadTable(expression, others.slice(0, MAX_COMPARISON_COUNT), signal)),
   ];
   try {
     return createElement("div", {}, ...(await loadContent(candidates)));
@@ -73,8 +74,8 @@ async function checkComparison(expression, signal) {
  * @param {AbortSignal} signal
  */
 async function loadTable(expression, others, signal) {
-  /** @type {{ counts: (number | null)[][] }} */
-  const { counts } = await postJson("overlap", { expressions: [expression, ...others] }, signal);
+  /** @type {{ counts: (number | null)[][], missing_days?: string[] }} */
+  const { counts, missing_days } = await postJson("overlap", { expressions: [expression, ...others] }, signal);
   const names = ["Audience", ...others];
   const createKey = (/** @type {number} */ index) =>
     createElement("span", { className: "key", title: names[index] }, String.fromCharCode("A".charCodeAt(0) + index));
@@ -96,5 +97,5 @@ async function loadTable(expression, others, signal) {
   ]);
   const table = createTable("overlap-table", ["", ...names.map((_, index) => createKey(index))], rows);
   table.createCaption().append("Share of the row's users who are in the column too. The diagonal shows sizes.");
-  return table;
+  return missing_days === undefined ? [table] : [table, createDateNote({ missing_days })];
 }

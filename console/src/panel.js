@@ -20,7 +20,10 @@ const MAX_RETRY_MILLIS = 16_000;
 /** A region that keeps the result of a request current, and is dimmed while that is outdated. */
 export class Panel {
   #element;
-  #task = new LatestTask(() => this.#markOutdated());
+  #task = new LatestTask(() => this.#showStall());
+  #stallWarning;
+  /** What has loaded the content on display. @type {unknown} */
+  #contentLoader = null;
   /** @type {((signal: AbortSignal) => Promise<Node>) | null} */
   #loadContent = null;
   /** The earliest time at which `invalidate` may reload; null until the pending load succeeds. @type {number | null} */
@@ -29,8 +32,13 @@ export class Panel {
   /** @type {number[]} */
   #recentDurationsMillis = Array(COST_SAMPLE_COUNT).fill(0);
 
-  /** @param {string} id */
-  constructor(id) {
+  /**
+   * @param {string} id
+   * @param {{ warnsOfStall?: boolean }} [options] for a panel whose view has no such warning of its own
+   */
+  constructor(id, { warnsOfStall = false } = {}) {
+    const text = "The node has not answered yet. The figures on this page may be out of date.";
+    this.#stallWarning = warnsOfStall ? createElement("p", { className: "message warning" }, text) : null;
     this.#element = getElement(id, HTMLElement);
   }
 
@@ -61,6 +69,16 @@ export class Panel {
 
   clearContent() {
     this.#element.replaceChildren();
+  }
+
+  #showStall() {
+    this.#markOutdated();
+    if (this.#stallWarning !== null) {
+      if (this.#contentLoader !== this.#loadContent) {
+        this.clearContent();
+      }
+      this.#element.before(this.#stallWarning);
+    }
   }
 
   #markOutdated() {
@@ -108,11 +126,15 @@ export class Panel {
    */
   #showContent(content) {
     this.#element.ariaBusy = "false";
+    this.#stallWarning?.remove();
+    this.#contentLoader = this.#loadContent;
     if (!content.isEqualNode(this.#element.firstChild)) {
       const listButtons = () => [...this.#element.querySelectorAll("button")];
       const oldButtons = listButtons();
       const focusedIndex = oldButtons.findIndex((button) => button.isSameNode(document.activeElement));
+      const scrollLeft = this.#element.querySelector(".table-frame")?.scrollLeft;
       this.#element.replaceChildren(content);
+      this.#element.querySelector(".table-frame")?.scrollTo({ left: scrollLeft });
       if (focusedIndex >= 0) {
         const buttons = listButtons();
         const successor = buttons.find(({ value }) => value === oldButtons[focusedIndex].value);

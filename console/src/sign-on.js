@@ -7,6 +7,14 @@ import { formatLink } from "./link-state.js";
 
 const ATTEMPT_KEY = "orthant-sign-on";
 
+/** In the storage that all tabs share, as they share the provider's session. */
+const PROMPT_KEY = "orthant-sign-on-prompt";
+
+/** Makes the next sign-in ask for an account, although the provider still has a session. */
+export function requireProviderPrompt() {
+  localStorage.setItem(PROMPT_KEY, "");
+}
+
 /** @returns {Promise<Provider | null>} */
 export async function findProvider() {
   const provider = await getJson("sign-on");
@@ -33,6 +41,9 @@ export async function redirectToProvider({ authorization_endpoint, client_id, sc
   })) {
     url.searchParams.set(name, value);
   }
+  if (localStorage.getItem(PROMPT_KEY) !== null) {
+    url.searchParams.set("prompt", "login");
+  }
   location.assign(url);
 }
 
@@ -50,12 +61,13 @@ export async function finishSignOn() {
   if (attempt?.state !== parameters.get("state")) {
     throw new Error("This sign-in did not begin in this tab. Try again.");
   }
+  history.replaceState(null, "", attempt.link);
   if (!parameters.has("code")) {
     throw new Error(`The identity provider refused: ${parameters.get("error_description") ?? parameters.get("error")}`);
   }
   const request = { code: parameters.get("code"), code_verifier: attempt.verifier, redirect_uri: getRedirectUri() };
   setToken((await postJson("sign-on/token", request)).token);
-  history.replaceState(null, "", attempt.link);
+  localStorage.removeItem(PROMPT_KEY);
 }
 
 function getRedirectUri() {

@@ -171,6 +171,14 @@ export function parseTagName(text) {
 }
 
 /**
+ * Like `parseTagName`, for a prefix. It may end with the `*` of a pattern.
+ * @param {string} text
+ */
+export function parseTagPrefix(text) {
+  return parseTagName(text.trim().replace(/\*$/, ""));
+}
+
+/**
  * Returns false only if the valid `expression` certainly does not read `tag`, which is in its normal form.
  * @param {string} expression
  * @param {string} tag

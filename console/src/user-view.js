@@ -7,6 +7,7 @@ import { LatestTask } from "./latest-task.js";
 import { readExpressionLine } from "./link-state.js";
 import { describeDates } from "./missing-days.js";
 import { hasRole } from "./session.js";
+import { parseTagPrefix } from "./syntax.js";
 
 /** @typedef {{ expression: string, matches: boolean }} Match */
 
@@ -44,7 +45,7 @@ export class UserView {
   #lookUpUser() {
     const request = {
       user_id: getElement("user-id", HTMLInputElement).value.trim(),
-      prefix: getElement("user-prefix", HTMLInputElement).value.trim(),
+      prefix: parseTagPrefix(getElement("user-prefix", HTMLInputElement).value),
       expression: this.#expression.value.trim() || null,
     };
     this.#result.replaceChildren(createPlaceholder("Looking up…"));

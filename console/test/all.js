@@ -8,5 +8,6 @@ import "./figures.test.js";
 import "./definitions.test.js";
 import "./reports.test.js";
 import "./outcomes.test.js";
+import "./session.test.js";
 import "./sign-on.test.js";
 import "./faults.test.js";

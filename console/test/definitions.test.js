@@ -68,9 +68,64 @@ test("names the days that a window lacks, and the date of today", async () => {
     "4 days have no tag, and count as empty: seen:2020-02-28 TO seen:2020-03-01, seen:2020-03-03.",
   );
 
+  const compared = await openPage("#expression=sports&compare=ANY(seen:2020-02-27 TO seen:2020-02-28)");
+  await compared.locator("#overlap .warning", { hasText: "1 day has no tag" }).waitFor();
+
   await page.locator("#expression").fill("ANY(seen:2020-03-01 TO seen:{today})");
 
   await waitForCount(page, 1);
   assert.match(await page.locator("#date-message").textContent(), /^Today is \d{4}-\d\d-\d\d\.$/);
   runOrthant(["drop", "seen:2020-02-27", "seen:2020-03-02"]);
+});
+
+async function openEditor(name) {
+  const page = await openPage("#view=definitions");
+  await page.getByRole("button", { name: `Edit @${name}`, exact: true }).click();
+  return page;
+}
+
+async function clickAndWaitForClose(page, label) {
+  await page.getByRole("button", { name: label, exact: true }).click();
+  await page.locator("dialog[open]").waitFor({ state: "detached" });
+}
+
+test("an edit or a deletion does not undo a change that it has not seen", async () => {
+  runOrthant(["define", "contested", "sports"]);
+  const [first, second] = [await openEditor("contested"), await openEditor("contested")];
+  const third = await openPage("#view=definitions");
+  await third.getByRole("button", { name: "Delete @contested" }).click();
+  await first.getByLabel("Stands for").fill("churned");
+  await clickAndWaitForClose(first, "Save");
+
+  await second.getByLabel("Description").fill("late");
+  await second.getByRole("button", { name: "Save", exact: true }).click();
+  await second.getByText("changed or deleted meanwhile").waitFor();
+  await third.getByRole("button", { name: "Delete", exact: true }).click();
+  await third.getByText("changed or deleted meanwhile").waitFor();
+  assert.equal(runOrthant(["count", "@contested"]), String(selectUsers("churned").length));
+
+  await clickAndWaitForClose(second, "Replace");
+  assert.equal(runOrthant(["count", "@contested"]), String(selectUsers("sports").length));
+});
+
+test("an edit keeps line breaks and unknown tags, and its repetition after a lost response succeeds", async () => {
+  runOrthant(["define", "two lines", "future", "--allow-unknown-tags", "--description", "first\nsecond"]);
+  const page = await openPage("#view=definitions");
+  await page.getByLabel("Find definitions").fill('@"two lines"');
+  await page.getByRole("link", { name: "@other" }).waitFor({ state: "detached" });
+  await page.getByRole("button", { name: 'Edit @"two lines"' }).click();
+  assert.equal(await page.getByLabel("Description").inputValue(), "first\nsecond");
+  assert.equal(await page.locator("#definition-name").isEditable(), false);
+  const loseResponse = async (route) => {
+    await route.fetch();
+    await route.abort();
+  };
+  await page.route("**/v1/definitions", loseResponse, { times: 1 });
+
+  await page.getByLabel("Description").fill("third");
+  await page.getByRole("button", { name: "Save", exact: true }).click();
+  await page.getByText("Repeating it is safe").waitFor();
+  await clickAndWaitForClose(page, "Save");
+
+  await page.getByRole("cell", { name: "third" }).waitFor();
 });

@@ -3,6 +3,7 @@
 import assert from "node:assert/strict";
 import { readFileSync } from "node:fs";
 import { test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
 import { chooseBounds } from "../src/histogram.js";
 import { MARKUP_TAG, openPage, runOrthant, selectUsers } from "./fixture.js";
 
@@ -64,7 +65,7 @@ test("crosses the audience of the editor, shares the report by link, and downloa
 
 test("shows a histogram and sums with every digit, in the browser's locale", async (testContext) => {
   putValues(testContext, "paid", { 0: "999999999999.999999", 200: "0.5", 299800: "20", 100: "7" });
-  const page = await openPage("#view=reports&expression=sports&value=paid&bounds=1,20", undefined, { locale: "de-DE" });
+  const page = await openPage("#view=reports&expression=sports&value=paid&bounds=1;20", undefined, { locale: "de-DE" });
   await page.locator("#histogram table").waitFor();
 
   const [users, sum] = await page.locator("#histogram dd").allTextContents();
@@ -102,8 +103,67 @@ test("explains one user, and keeps the ID out of the link", async (testContext) 
   await page.getByRole("row", { name: `${MARKUP_TAG} 1` }).waitFor();
   assert.doesNotMatch(decodeURIComponent(new URL(page.url()).hash), /200/);
 
+  for (const prefix of ["age:*", '"age:"', '"age:"*']) {
+    await enterField(page, "Only tags that start with", prefix);
+    await page.getByText("Tags of the user 200 (1)").waitFor();
+  }
+
   await enterField(page, "User ID", "201");
   await page.getByText("The user 201 is unknown.").waitFor();
   await enterField(page, "User ID", "abc");
   await page.locator("#user-result .error", { hasText: "expected an integer" }).waitFor();
+});
+
+test("downloads the audience that is typed, whether the node answers quickly or slowly", async () => {
+  const page = await openPage("#view=reports&rows=sports&columns=ALL");
+  for (const [tag, delayMillis] of [
+    ["churned", 300],
+    ["age:18-24", 0],
+  ]) {
+    await page.locator('#crosstab[aria-busy="false"] table').waitFor();
+    await page.route("**/v1/crosstab", (route) => sleep(delayMillis).then(() => route.continue()));
+    await page.getByLabel("Users who match").fill(tag);
+    const download = page.waitForEvent("download");
+    await page.getByRole("button", { name: "Download CSV" }).click({ delay: 100 });
+
+    const count = selectUsers("sports", tag).length;
+    assert.equal(
+      readFileSync(await (await download).path(), "utf8"),
+      `\uFEFFfirst,second,count\nsports,ALL,${count}\n`,
+    );
+    await page
+      .locator("#crosstab")
+      .getByRole("cell", { name: String(count), exact: true })
+      .waitFor();
+  }
+});
+
+test("dims a report during an edit, and removes it if the next one stalls", async () => {
+  const page = await openPage("#view=reports&rows=sports&columns=ALL");
+  await page.locator('#crosstab[aria-busy="false"] table').waitFor();
+  await page.route("**/v1/crosstab", () => {});
+
+  await page.getByLabel("Users who match").fill("churned");
+  assert.equal(await page.locator("#crosstab").getAttribute("aria-busy"), "true");
+  await page.keyboard.press("Enter");
+
+  await page.locator("#reports-view").getByText("The node has not answered yet").waitFor();
+  assert.equal(await page.locator("#crosstab table").count(), 0);
+});
+
+test("refuses bounds that the browser's locale reads as other numbers", async () => {
+  for (const [locale, ambiguousTexts, clearText] of [
+    ["en-US", ["1,500", "5 1,500", "5, 1,500.5"], "18,35.5"],
+    ["de-DE", ["9,99", "5; 1.000"], "9.99, 1000"],
+    ["fr-FR", ["1 500", "9,99; 20"], "1 50"],
+  ]) {
+    const page = await openPage("#view=reports&value=sports", undefined, { locale });
+    for (const text of ambiguousTexts) {
+      await enterField(page, "Bounds, if not automatic", text);
+      await page.locator('#histogram[aria-busy="false"]', { hasText: "have two readings" }).waitFor();
+    }
+    await enterField(page, "Bounds, if not automatic", clearText);
+    await page.locator("#histogram table").waitFor();
+    assert.equal((await readRows(page, "#histogram")).length, 3);
+  }
 });

@@ -141,6 +141,19 @@ describe("single sign-on", () => {
     await waitForCount(page, expected.count);
   });
 
+  test("a denied sign-in keeps the link, and a sign-in after Sign out asks for the account", async () => {
+    const page = await signIn("ana", "#expression=sports");
+    await waitForCount(page, expected.count);
+    await page.getByRole("button", { name: "Sign out" }).click();
+
+    await page.getByRole("button", { name: "Use single sign-on" }).click();
+    await page.locator("[name=login]").waitFor();
+    await page.getByRole("link", { name: "Cancel" }).click();
+
+    await page.getByText("The identity provider refused").waitFor();
+    assert.equal(new URL(page.url()).hash, "#expression=sports");
+  });
+
   test("a redirect that this tab did not begin signs nobody in", async () => {
     await (await openPage("?code=stolen&state=other", null)).getByText("did not begin in this tab").waitFor();
   });
