@@ -701,6 +701,8 @@ paths:
                     description: { type: string, maxLength: 2000, description: "If absent, an existing definition keeps its own." }
                     allow_unknown_tags: { type: boolean, default: false }
                     if_absent: { type: boolean, default: false, description: Respond with 409 if the definition exists. }
+                    if_expression: { type: string, description: Respond with 409 unless the definition exists with exactly this expression. }
+                    if_description: { type: string, description: Respond with 409 unless the definition exists with exactly this description. }
       responses:
         "200":
           description: Success.
@@ -726,6 +728,8 @@ paths:
                   required: [name]
                   properties:
                     name: { $ref: "#/components/schemas/Tag" }
+                    if_expression: { type: string, description: Respond with 409 unless the definition exists with exactly this expression. }
+                    if_description: { type: string, description: Respond with 409 unless the definition exists with exactly this description. }
       responses:
         "200": { $ref: "#/components/responses/Done" }
         default: { $ref: "#/components/responses/Problem" }

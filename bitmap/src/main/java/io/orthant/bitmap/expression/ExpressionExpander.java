@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -57,6 +58,49 @@ public final class ExpressionExpander {
         ExpressionExpander expander = new ExpressionExpander(_ -> "", LocalDate.EPOCH);
         expander.appendExpansion(text, new StringBuilder(), new ArrayList<>());
         return expander.usedNames;
+    }
+
+    /**
+     * Parses the stored definition {@code text} with {@code ALL} for each reference. It accepts any bounds of a tag range, since
+     * they may have become invalid with the date or a release. So the result only names operands, and must not be evaluated.
+     */
+    public static Expression parseOwnOperands(String text, LocalDate today) {
+        StringBuilder output = new StringBuilder();
+        ExpressionExpander expander = new ExpressionExpander(_ -> "ALL", today);
+        expander.remainingLength = Integer.MAX_VALUE;
+        expander.appendExpansion(text, output, new ArrayList<>());
+        return ExpressionParser.parseFormat3(output.toString());
+    }
+
+    /**
+     * Returns whether the expansion of {@code texts} succeeds within {@code maxLength} characters, with work in proportion to that.
+     *
+     * @param resolver returns null for an unknown definition
+     */
+    public static boolean isExpansionSmall(
+            List<String> texts, int maxLength, Function<String, @Nullable String> resolver) {
+        ExpressionExpander expander = new ExpressionExpander(
+                name -> {
+                    String expression = resolver.apply(name);
+                    if (expression == null) {
+                        throw new IllegalArgumentException("unknown definition");
+                    }
+                    return expression;
+                },
+                LocalDate.EPOCH);
+        expander.remainingLength = maxLength;
+        StringBuilder output = new StringBuilder();
+        try {
+            for (String text : texts) {
+                if (output.length() + text.length() > maxLength) {
+                    return false;
+                }
+                expander.appendExpansion(text, output, new ArrayList<>());
+            }
+        } catch (ExpressionException _) {
+            return false;
+        }
+        return output.length() <= maxLength;
     }
 
     /** Returns {@code name} as an expression refers to it. */

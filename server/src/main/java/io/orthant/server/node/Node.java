@@ -1,6 +1,5 @@
 package io.orthant.server.node;
 
-import io.orthant.server.wal.LogReader;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.binder.jvm.JvmGcMetrics;
 import io.micrometer.core.instrument.binder.jvm.JvmMemoryMetrics;
@@ -32,6 +31,7 @@ import io.orthant.server.security.NodeSecurity;
 import io.orthant.server.storage.Storage;
 import io.orthant.server.transport.NettyTransport;
 import io.orthant.server.transport.TransportOptions;
+import io.orthant.server.wal.LogReader;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.security.SecureRandom;

@@ -71,6 +71,25 @@ class DefinitionsApiTest {
     }
 
     @Test
+    void conditionalChangeAppliesOnlyToTheContentThatItNames() {
+        define("contested", "a");
+        String change = "{'name': 'contested', 'expression': 'b', %s}";
+        String deletion = "{'name': 'contested', 'if_expression': '%s'}";
+
+        writer.post("/v1/definitions", change.formatted("'if_expression': 'a', 'if_description': 'other'"))
+                .expectProblem(409, "conflict", "if_description");
+        writer.post("/v1/definitions", change.formatted("'if_expression': 'a', 'if_description': ''"))
+                .expectJson("{}");
+        api.post("/v1/definitions", change.formatted("'if_expression': 'a'"))
+                .expectProblem(409, "conflict", "another expression");
+        api.post("/v1/definitions/delete", deletion.formatted("a")).expectProblem(409, "conflict", "if_expression");
+        api.post("/v1/count", "{'expression': '@contested'}").expectJson("{'count': 2}");
+        api.post("/v1/definitions/delete", deletion.formatted("b")).expectJson("{}");
+        writer.post("/v1/definitions", change.formatted("'if_expression': 'b'"))
+                .expectProblem(409, "conflict", "does not exist");
+    }
+
+    @Test
     void responsesRepeatTodayAndListMissingDays() {
         String window = "'expression': 'ANY(d:{today-2} TO d:{today})', 'today': '2020-03-01'";
         String notes = "'missing_days': ['d:2020-02-29'], 'today': '2020-03-01'";

@@ -90,6 +90,26 @@ class DefinitionScenarioTest {
     }
 
     @Test
+    void onlyASmallExpansionRunsOnTheCallersThread() {
+        define("n6", "small", "x");
+        define("n6", "large", "x OR ".repeat(2000) + "x");
+        define("n6", "nested", "@large");
+        expand("n6", "@small", IdInterval.ALL);
+        ReadOptions options = new ReadOptions(IdInterval.ALL, true, ScenarioOperator.TIMEOUT.toMillis());
+
+        for (String text : List.of("@small", "@large", "@nested")) {
+            CompletableFuture<Expansion> started = new CompletableFuture<>();
+            CompletableFuture<?> result = getDefinitions("n6").runQuery(List.of(text), null, options, expansion -> {
+                started.complete(expansion);
+                return started;
+            });
+
+            assertThat(started.isDone()).as(text).isEqualTo(text.equals("@small"));
+            scenario.simulation.awaitResult(result);
+        }
+    }
+
+    @Test
     void todayFollowsTheTimeZone() {
         setTimeZone("Etc/GMT+12");
         LocalDate west = expand("n6", "d:{today}", IdInterval.ALL).today();

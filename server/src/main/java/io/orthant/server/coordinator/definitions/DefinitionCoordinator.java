@@ -52,6 +52,9 @@ public final class DefinitionCoordinator {
         }
     }
 
+    /** A longer expansion leaves the caller's thread, which serves other connections too, and takes turns as work of its client. */
+    private static final int MAX_INLINE_LENGTH = 8 << 10;
+
     private final Environment environment;
     private final QueryCoordinator queries;
     private final TagCoordinator tagOperations;
@@ -139,11 +142,11 @@ public final class DefinitionCoordinator {
 
     /** Creates or replaces a definition. Its tags are checked as those of a count are. */
     public CompletableFuture<DefineResponse> putDefinition(DefineRequest request, String owner, WriteOptions options) {
-        return putDefinition(request, owner, ReadScope.UNLIMITED, options);
+        return putDefinition(request, DefinitionCondition.NONE, owner, ReadScope.UNLIMITED, options);
     }
 
     public CompletableFuture<DefineResponse> putDefinition(
-            DefineRequest request, String owner, ReadScope scope, WriteOptions options) {
+            DefineRequest request, DefinitionCondition condition, String owner, ReadScope scope, WriteOptions options) {
         // It stays empty if an earlier attempt of the request has committed.
         AtomicReference<DefineResponse> response = new AtomicReference<>(new DefineResponse(null, null));
         return changeCatalog(options, (catalog, remaining) -> {
@@ -153,9 +156,9 @@ public final class DefinitionCoordinator {
                                 ErrorCode.CONFLICT,
                                 ExpressionExpander.formatReference(request.name()) + " exists, and if_absent is true");
                     }
-                    String expansion = new VisibleDefinitions(catalog, scope, getToday(catalog))
-                            .createExpander()
-                            .expandDefinition(request.name(), request.expression());
+                    VisibleDefinitions visible = new VisibleDefinitions(catalog, scope, getToday(catalog));
+                    condition.checkDefinition(request.name(), visible);
+                    String expansion = visible.createExpander().expandDefinition(request.name(), request.expression());
                     scope.checkExpression(expansion);
                     StoredDefinition definition = new StoredDefinition(
                             request.expression(),
@@ -182,14 +185,16 @@ public final class DefinitionCoordinator {
 
     /** Fails with {@code conflict} if another definition uses it. */
     public CompletableFuture<Void> deleteDefinition(String name, WriteOptions options) {
-        return deleteDefinition(name, ReadScope.UNLIMITED, options);
+        return deleteDefinition(name, DefinitionCondition.NONE, ReadScope.UNLIMITED, options);
     }
 
-    public CompletableFuture<Void> deleteDefinition(String name, ReadScope scope, WriteOptions options) {
-        return changeCatalog(
-                options,
-                (catalog, _) -> CompletableFuture.completedFuture(new CatalogEdit(catalog)
-                        .deleteDefinition(name, new VisibleDefinitions(catalog, scope, getToday(catalog)))));
+    public CompletableFuture<Void> deleteDefinition(
+            String name, DefinitionCondition condition, ReadScope scope, WriteOptions options) {
+        return changeCatalog(options, (catalog, _) -> {
+            VisibleDefinitions visible = new VisibleDefinitions(catalog, scope, getToday(catalog));
+            condition.checkDefinition(name, visible);
+            return CompletableFuture.completedFuture(new CatalogEdit(catalog).deleteDefinition(name, visible));
+        });
     }
 
     public CompletableFuture<Void> setTimeZone(ZoneId timeZone, WriteOptions options) {
@@ -224,6 +229,35 @@ public final class DefinitionCoordinator {
         }
         long startNanos = environment.loop().getNanoTime();
         Catalog copy = reader.getCopy();
+        if (ExpressionExpander.isExpansionSmall(texts, MAX_INLINE_LENGTH, name -> findExpression(copy, name))) {
+            return runOnCopy(texts, today, options, action, startsEarly, copy, startNanos);
+        }
+        return CompletableFuture.supplyAsync(
+                        () -> runOnCopy(
+                                texts,
+                                today,
+                                reader.subtractElapsed(options, startNanos),
+                                action,
+                                startsEarly,
+                                copy,
+                                environment.loop().getNanoTime()),
+                        reader.getExecutor(options))
+                .thenCompose(Function.identity());
+    }
+
+    private static @Nullable String findExpression(Catalog catalog, String name) {
+        StoredDefinition definition = catalog.getDefinitions().get(name);
+        return definition == null ? null : definition.expression();
+    }
+
+    private <T> CompletableFuture<T> runOnCopy(
+            List<String> texts,
+            @Nullable LocalDate today,
+            ReadOptions options,
+            Function<Expansion, CompletableFuture<T>> action,
+            boolean startsEarly,
+            Catalog copy,
+            long startNanos) {
         Attempt attempt = expandTexts(texts, today, options, copy);
         if (!attempt.dependsOnCatalog()) {
             return attempt.startAction(action);

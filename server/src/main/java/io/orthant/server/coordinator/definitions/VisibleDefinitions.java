@@ -11,6 +11,7 @@ import java.time.LocalDate;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The definitions of a catalog that exist for one caller: those with a readable name that use only readable tags and visible
@@ -32,11 +33,16 @@ public final class VisibleDefinitions {
         return isVisible(name, 0);
     }
 
+    @Nullable
+    StoredDefinition findDefinition(String name) {
+        return isVisible(name) ? catalog.getDefinitions().get(name) : null;
+    }
+
     ExpressionExpander createExpander() {
         return new ExpressionExpander(
                 name -> {
-                    StoredDefinition definition = catalog.getDefinitions().get(name);
-                    if (definition == null || !isVisible(name)) {
+                    StoredDefinition definition = findDefinition(name);
+                    if (definition == null) {
                         throw new IllegalArgumentException(describeUnknownName(name));
                     }
                     return definition.expression();
@@ -69,8 +75,7 @@ public final class VisibleDefinitions {
         Boolean isVisible = visibilityByName.get(name);
         if (isVisible == null) {
             String text = definition.expression();
-            isVisible = scope.findUnreadableOperand(new ExpressionExpander(_ -> "ALL", today).expandExpression(text))
-                            == null
+            isVisible = scope.findUnreadableOperand(ExpressionExpander.parseOwnOperands(text, today)) == null
                     && ExpressionExpander.listReferences(text).stream().allMatch(used -> isVisible(used, depth + 1));
             visibilityByName.put(name, isVisible);
         }

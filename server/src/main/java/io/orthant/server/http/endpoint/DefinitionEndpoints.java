@@ -8,6 +8,7 @@ import io.orthant.client.api.Definition;
 import io.orthant.client.api.DefinitionsResponse;
 import io.orthant.client.api.TimeZoneResponse;
 import io.orthant.server.backup.CatalogCopy;
+import io.orthant.server.coordinator.definitions.DefinitionCondition;
 import io.orthant.server.coordinator.definitions.DefinitionCoordinator;
 import io.orthant.server.coordinator.definitions.VisibleDefinitions;
 import io.orthant.server.coordinator.read.context.ReadScope;
@@ -35,6 +36,8 @@ public final class DefinitionEndpoints {
 
     private static final Field<String> NAME = Field.ofTag("name");
     private static final Field<String> DESCRIPTION = Field.ofText("description");
+    private static final Field<String> IF_EXPRESSION = Field.ofText("if_expression");
+    private static final Field<String> IF_DESCRIPTION = Field.ofText("if_description");
     private static final Field<String> TIME_ZONE = Field.ofText("time_zone");
 
     private final DefinitionCoordinator definitions;
@@ -61,14 +64,21 @@ public final class DefinitionEndpoints {
                         Fields.EXPRESSION,
                         DESCRIPTION,
                         Fields.ALLOW_UNKNOWN_TAGS,
-                        Fields.IF_ABSENT),
+                        Fields.IF_ABSENT,
+                        IF_EXPRESSION,
+                        IF_DESCRIPTION),
                 WriteEndpoints.createWrite(
                         "/definitions/delete",
                         Input.JSON,
                         Execution.AUDITED,
                         request -> definitions.deleteDefinition(
-                                requireName(request), getReadScope(request), WriteEndpoints.getWriteOptions(request)),
-                        NAME),
+                                requireName(request),
+                                getCondition(request),
+                                getReadScope(request),
+                                WriteEndpoints.getWriteOptions(request)),
+                        NAME,
+                        IF_EXPRESSION,
+                        IF_DESCRIPTION),
                 Endpoint.ofApi(
                         "/time-zone", Role.COUNT, Input.QUERY_STRING, List.of(), Execution.INLINE, this::getTimeZone),
                 Endpoint.ofApi(
@@ -117,9 +127,16 @@ public final class DefinitionEndpoints {
                         description,
                         parameters.getOrDefault(Fields.ALLOW_UNKNOWN_TAGS, false),
                         parameters.getOrDefault(Fields.IF_ABSENT, false)),
+                getCondition(request),
                 Objects.requireNonNull(request.getPrincipal()).name(),
                 getReadScope(request),
                 WriteEndpoints.getWriteOptions(request));
+    }
+
+    private static DefinitionCondition getCondition(Request request) {
+        return new DefinitionCondition(
+                request.getParameters().find(IF_EXPRESSION),
+                request.getParameters().find(IF_DESCRIPTION));
     }
 
     /** Returns the name of the definition that the request changes, if its token may. */

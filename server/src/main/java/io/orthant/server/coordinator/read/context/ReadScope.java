@@ -57,14 +57,14 @@ public record ReadScope(List<String> prefixes, long minAudienceSize) {
 
     /** Returns an operand of the expanded {@code expression} that could match an unreadable tag, or null. */
     public @Nullable Operand findUnreadableOperand(String expression) {
-        if (!readsAllTags()) {
-            for (Operand operand : Operand.listAll(List.of(ExpressionParser.parse(expression)))) {
-                if (!canRead(
-                        operand.term() instanceof Expression.TagMatcher matcher
-                                ? matcher.prefix()
-                                : operand.getName())) {
-                    return operand;
-                }
+        return readsAllTags() ? null : findUnreadableOperand(ExpressionParser.parse(expression));
+    }
+
+    public @Nullable Operand findUnreadableOperand(Expression expression) {
+        for (Operand operand : Operand.listAll(List.of(expression))) {
+            if (!canRead(
+                    operand.term() instanceof Expression.TagMatcher matcher ? matcher.prefix() : operand.getName())) {
+                return operand;
             }
         }
         return null;

@@ -1,0 +1,24 @@
+# Counts of a large definition delayed all other clients
+
+Found by an independent tester (a model), area `access`, on 0.4.0.
+
+## How it showed
+
+A group with the share 1 counted a definition of 800 KB on 256 connections. Another group's counts took a median of 5 s.
+
+## Cause
+
+The size of the body chose the thread. A short reference was thus expanded and parsed several times on a connection's thread, before any queue of its client.
+
+## Fix
+
+A trial expansion, which parses nothing and stops at 8 KiB, chooses the thread. Larger ones, and those with an unknown name, run as work of their client.
+Moving every expansion would have added a change of threads to each count with a definition.
+
+## Cost
+
+Small expansions copy their text twice. Queries without `@` or `{` are unaffected.
+
+## Test
+
+`DefinitionScenarioTest.onlyASmallExpansionRunsOnTheCallersThread`.
