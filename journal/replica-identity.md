@@ -49,6 +49,8 @@ The last three are not in the model. The last one concerns [the commit in one ro
 
 ## When to demote
 
+From feature version 2 on, the same rule mostly leads to a [handover of the anchor](anchor-handover.md) instead, which serves both orders of return.
+
 While B stops, C is silent. With a demotion, the range serves again when B returns, even after a reboot, and C cannot stand in for B. Without one, it serves when C returns, and a rebooted B does not help.
 No rule gives both: a rebooted B and a clone of A could elect in the configuration of two, while A and C elect in that of three. So the stopping node must guess who returns first.
 

@@ -96,8 +96,8 @@ A second model-written review read the changes from 6dcca73a to 8f1bfd17, withou
 | `DEADLINE` allows for a pause of the node (seed 18490) | The check was wrong. It is as strict for running nodes |
 | The client draws only ranges that have voters (seed 10462) | A defect of the harness; no assertion changed |
 | The orderly stop first lets a dead node's delayed messages arrive (seeds 2829, 3690, 3746, 7388) | **It hides a gap in availability.** Any frame after SIGTERM counts as an answer; an acknowledgement of `StopNotice` would tell a stale one. Fixed since by that acknowledgement, with the original timing and `OrderlyStopScenarioTest.delayedFrameOfTheDeadVoterIsNoAnswerToTheStop` |
-| Rounds with several losses kill instead of stopping in order, and keep no predecessor after an orderly stop | **It avoids the limit of two voters,** which can lose writes without an error. The guarantees now say so, and `RebootTest` has its case. The change also excludes stops that demote nobody |
-| An excluded node must exit only if its directory lists a participant (seed 4934) | The check was wrong, but the replacement is weaker than it could be: it exempts a node whose seeds name a participant, and does not assert that the node has no replica |
+| Rounds with several losses kill instead of stopping in order, and keep no predecessor after an orderly stop | **It avoids the limit of two voters,** which can lose writes without an error. The guarantees now say so, and `RebootTest` has its case. The change also excludes stops that demote nobody. [Fixed since](bugs/demotion-opens-two-voter-loss.md), with the rounds restored |
+| An excluded node must exit only if its directory lists a participant (seed 4934) | The check was wrong, but the replacement is weaker than it could be: it exempts a node whose seeds name a participant, and does not assert that the node has no replica. It has both conditions now |
 | The real-process scenarios give an emptied node a participant as its seed, and start consumers only beside a responding node | Both follow the documents, which were amended after the failures. The first is a known issue |
 
 ## Changes during the work on storage, scheduling and admission

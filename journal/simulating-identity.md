@@ -22,7 +22,7 @@ free again showed three limits that a run must respect, of which the guarantees 
 | Case | Why it is beyond the design |
 |---|---|
 | A copy from a time when the range had one voter | That voter elects itself. So the runs take no snapshot of a single node |
-| With two voters, an old disk and a later empty one | The old disk is the named, settled voter of its own configuration. A demotion after an orderly stop opens this case in a cluster of three, so a round with several losses has no orderly stop |
+| With two voters, an old disk and a later empty one | The old disk is the named, settled voter of its own configuration. A demotion after an orderly stop opens this case in a cluster of three, so a round with several losses had no orderly stop, until [that was fixed](bugs/demotion-opens-two-voter-loss.md) |
 | A clone that is kept as a predecessor | It is an undetected rollback that waits, and a later round would add a second |
 
 ## When the operator may act

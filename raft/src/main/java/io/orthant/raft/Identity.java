@@ -13,4 +13,8 @@ public record Identity(long storeId, long incarnationId) {
     public Identity withStoreId(long newStoreId) {
         return new Identity(newStoreId, incarnationId);
     }
+
+    public Identity withIncarnationId(long newIncarnationId) {
+        return new Identity(storeId, newIncarnationId);
+    }
 }

@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  * Candidate          -> Candidate (pre-vote)  the attempt timed out
  * Candidate(pre-vote)-> Candidate (vote)      won; the term rises
  * Candidate          -> Leader                won
- * any                -> Follower              a higher term, this term's leader, a lost quorum or a new store ID
+ * any                -> Follower              a higher term, this term's leader, a lost quorum or a new identity
  * </pre>
  */
 public final class RaftNode {
@@ -254,7 +254,16 @@ public final class RaftNode {
 
     /** Reports that this replica has forgotten votes or entries. It counts toward no quorum until an entry names the new store (I6). */
     public void replaceStore(long storeId) {
-        identity = identity.withStoreId(storeId);
+        replaceIdentity(identity.withStoreId(storeId));
+    }
+
+    /** No other process may act under {@code incarnationId}, and this log must have all that was promised under it. */
+    public void replaceIncarnation(long incarnationId) {
+        replaceIdentity(identity.withIncarnationId(incarnationId));
+    }
+
+    private void replaceIdentity(Identity newIdentity) {
+        identity = newIdentity;
         grantedRequest = null;
         becomeFollower(term);
     }

@@ -45,6 +45,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -70,7 +71,7 @@ public final class Node implements AutoCloseable {
     /** A transfer takes one or two ticks. It never ends if the other voters are down or stop too. */
     private static final long TRANSFER_TIMEOUT_MILLIS = 500;
 
-    /** Covers 3 s of a voter's silence and two configuration changes on a busy disk. The whole stop must fit in 10 s. */
+    /** Covers 3 s of a voter's silence and a demotion or a handover on a busy disk. The whole stop must fit in 10 s. */
     private static final long DEMOTION_TIMEOUT_MILLIS = 7_000;
 
     /** For one small file in the backup location, and only if erasures are pending. */
@@ -89,6 +90,9 @@ public final class Node implements AutoCloseable {
     private volatile boolean isClosing;
 
     private boolean isReopening;
+
+    /** The time that an orderly stop has left for the demotion and the handover. */
+    private long remainingVoterNanos = TimeUnit.MILLISECONDS.toNanos(DEMOTION_TIMEOUT_MILLIS);
 
     /** Whether the node belongs to the cluster of a {@link WarmUp}, and so must leave the process as it found it. */
     private final boolean isTemporary;
@@ -298,6 +302,7 @@ public final class Node implements AutoCloseable {
             });
             addResource(() -> {
                 if (!isReopening) {
+                    awaitVoterStep(loop, core::handOverAnchor, "the handover of an anchor");
                     flushErasures(loop, backups);
                 }
             });
@@ -305,7 +310,7 @@ public final class Node implements AutoCloseable {
             addResource(() -> {
                 // A node that a recovery has frozen leads nothing, and hears no reply.
                 if (!isReopening) {
-                    demoteAbsentVoters(loop, core);
+                    awaitVoterStep(loop, core::demoteAbsentVoters, "the demotion of absent voters");
                     transferLeaderships(loop, core);
                 }
             });
@@ -318,12 +323,18 @@ public final class Node implements AutoCloseable {
     }
 
     /** Otherwise a range with a voter that is down would wait for that one after a reboot of this node. */
-    private static void demoteAbsentVoters(NettyEventLoop loop, NodeCore core) throws InterruptedException {
-        CountDownLatch demoted = new CountDownLatch(1);
-        loop.execute(() -> core.demoteAbsentVoters(demoted::countDown));
-        if (!demoted.await(DEMOTION_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS)) {
-            LOG.warn("Stopping with absent voters that were not demoted within {} ms", DEMOTION_TIMEOUT_MILLIS);
+    private void awaitVoterStep(NettyEventLoop loop, Consumer<Runnable> step, String description)
+            throws InterruptedException {
+        if (remainingVoterNanos <= 0) {
+            return;
         }
+        long startNanos = System.nanoTime();
+        CountDownLatch ended = new CountDownLatch(1);
+        loop.execute(() -> step.accept(ended::countDown));
+        if (!ended.await(remainingVoterNanos, TimeUnit.NANOSECONDS)) {
+            LOG.warn("Stopping after {} ms without {}", DEMOTION_TIMEOUT_MILLIS, description);
+        }
+        remainingVoterNanos -= System.nanoTime() - startNanos;
     }
 
     /** Otherwise the writes to this node's ranges would wait for an election. */

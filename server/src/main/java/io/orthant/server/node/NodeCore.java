@@ -63,6 +63,7 @@ public final class NodeCore {
         tokens = new TokenRegistry(options.adminTokenHash(), environment.loop(), transport, view, placement.getAdmin());
         replicas.setKeepsFormatOf040(() -> view.getFeatureVersion() < Release.SECOND_FEATURE_VERSION);
         replicas.setRoutedRanges(placement::listRoutedRanges);
+        replicas.setMayHandOverAnchor(() -> view.getFeatureVersion() >= Release.SECOND_FEATURE_VERSION);
         replicas.setClusterNodeIds(() -> view.getNodes().stream()
                 .filter(node -> node.state() != NodeState.DEAD || node.nodeId().equals(environment.nodeId()))
                 .map(NodeInfo::nodeId)
@@ -111,7 +112,7 @@ public final class NodeCore {
         retention.start();
     }
 
-    /** The first step of an orderly stop. Runs {@code callback} once no range has an absent third voter. Only the event loop may call it. */
+    /** The first step of an orderly stop. Runs {@code callback} once the absent voters are known, and demoted if need be. Only the event loop may call it. */
     public void demoteAbsentVoters(Runnable callback) {
         replicas.demoteAbsentVoters(callback);
     }
@@ -119,6 +120,11 @@ public final class NodeCore {
     /** The second step of an orderly stop. Runs {@code callback} once other nodes lead. Only the event loop may call it. */
     public void transferLeaderships(Runnable callback) {
         replicas.transferLeaderships(callback);
+    }
+
+    /** The last step of an orderly stop, after which the replicas may no longer count. Only the event loop may call it. */
+    public void handOverAnchor(Runnable callback) {
+        replicas.handOverAnchor(callback);
     }
 
     public LocalReplicas getReplicas() {

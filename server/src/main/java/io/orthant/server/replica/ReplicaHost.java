@@ -87,6 +87,7 @@ public final class ReplicaHost implements ReplicaRegistry {
     private Supplier<List<String>> clusterNodeIds = List::of;
     private Supplier<List<RangeDescriptor>> routedRanges = List::of;
     private BooleanSupplier keepsFormatOf040 = () -> false;
+    private BooleanSupplier mayHandOverAnchor = () -> false;
     private @Nullable NodeStore store;
     private @Nullable RaftChannel channel;
     private @Nullable ReplicaMetrics metrics;
@@ -114,7 +115,7 @@ public final class ReplicaHost implements ReplicaRegistry {
         witnessNotifier = new WitnessNotifier(this, replicas, () -> clusterNodeIds.get());
         voterReporter = new VoterReporter(this, () -> clusterNodeIds.get());
         degradedNodeHandler = new DegradedNodeHandler(this);
-        silentVoterHandler = new SilentVoterHandler(this, replicas);
+        silentVoterHandler = new SilentVoterHandler(this, replicas, () -> mayHandOverAnchor.getAsBoolean());
     }
 
     /** Supplies the sorted IDs from which witnesses outside the replica groups are chosen. Must precede {@link #start}. */
@@ -135,6 +136,11 @@ public final class ReplicaHost implements ReplicaRegistry {
     /** Supplies the descriptors of all routes, including the system range. Must precede {@link #start}. */
     public void setRoutedRanges(Supplier<List<RangeDescriptor>> routedRanges) {
         this.routedRanges = routedRanges;
+    }
+
+    /** Supplies whether the cluster's feature version has the handover of an anchor. */
+    public void setMayHandOverAnchor(BooleanSupplier mayHandOverAnchor) {
+        this.mayHandOverAnchor = mayHandOverAnchor;
     }
 
     public VoterReporter getVoterReporter() {
@@ -384,6 +390,7 @@ public final class ReplicaHost implements ReplicaRegistry {
         environment.loop().execute(this::flushReplicas);
         environment.loop().repeat(ReplicaTicks.TICK_NANOS, this::tickReplicas);
         integrityChecker.start();
+        silentVoterHandler.start();
         startTasks.forEach(Runnable::run);
     }
 
@@ -398,6 +405,24 @@ public final class ReplicaHost implements ReplicaRegistry {
             silentVoterHandler.demoteAbsentVoters(callback);
         } else {
             callback.run();
+        }
+    }
+
+    /** See {@link SilentVoterHandler#handOverAnchor}. */
+    public void handOverAnchor(Runnable callback) {
+        if (isStarted) {
+            silentVoterHandler.handOverAnchor(callback);
+        } else {
+            callback.run();
+        }
+    }
+
+    @Override
+    public void replaceIncarnation(long incarnationId, Runnable callback) {
+        getStore().replaceIncarnation(incarnationId, callback);
+        for (Replica replica : replicas) {
+            replica.getRaft().replaceIncarnation(incarnationId);
+            replica.scheduleFlush();
         }
     }
 

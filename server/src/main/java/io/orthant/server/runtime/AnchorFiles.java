@@ -25,7 +25,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The real anchors: one file per data directory path and incarnation, with a run ID (u64), a sequence (u64) and their CRC-32C (u32).
+ * The real anchors: one file per data directory path and incarnation or deposit, with a run ID (u64), a sequence (u64) and their CRC-32C (u32).
  * All users may share the directory, so files of other owners are ignored. A process locks its anchor, so that a copy of its data
  * under the same path in another container does not continue its incarnation.
  */
@@ -105,8 +105,7 @@ public final class AnchorFiles implements AnchorStore, Closeable {
             ByteBuffer content = ByteBuffer.allocate(FILE_BYTES);
             openChannel(incarnationId, FileChannel.open(file, READ, WRITE, NOFOLLOW_LINKS))
                     .read(content, 0);
-            Position position = new Position(content.getLong(0), content.getLong(Long.BYTES));
-            return content.flip().equals(encodePosition(position)) ? position : null;
+            return decodePosition(content.flip());
         } catch (IOException | OverlappingFileLockException e) {
             LOGGER.debug("Cannot read the anchor {}: {}", file, e.toString());
             return null;
@@ -124,10 +123,48 @@ public final class AnchorFiles implements AnchorStore, Closeable {
             output = openChannel(incarnationId, PrivateFiles.openFile(resolveFile(incarnationId), CREATE_NEW, WRITE));
             PrivateFiles.syncPath(directory);
         }
-        if (output.write(encodePosition(position), 0) != FILE_BYTES) {
-            throw new IOException("short write to the anchor " + resolveFile(incarnationId));
+        writeAnchor(output, position);
+    }
+
+    @Override
+    public void deletePosition(long incarnationId) throws IOException {
+        if (isEnabled() && Files.deleteIfExists(resolveFile(incarnationId))) {
+            PrivateFiles.syncPath(directory);
         }
-        output.force(false);
+    }
+
+    @Override
+    public boolean isEnabled() {
+        return owner != null;
+    }
+
+    @Override
+    public void depositPosition(long depositId, Position position) throws IOException {
+        try (FileChannel output = PrivateFiles.openFile(resolveDeposit(depositId), CREATE_NEW, WRITE)) {
+            writeAnchor(output, position);
+        }
+        PrivateFiles.syncPath(directory);
+    }
+
+    @Override
+    public @Nullable Position withdrawPosition(long depositId) {
+        Path file = resolveDeposit(depositId);
+        try {
+            if (!Files.getOwner(file, NOFOLLOW_LINKS).equals(owner)) {
+                return null;
+            }
+            ByteBuffer content = ByteBuffer.allocate(FILE_BYTES);
+            try (FileChannel input = FileChannel.open(file, READ, NOFOLLOW_LINKS)) {
+                input.read(content, 0);
+            }
+            // Of two processes that share the directory, only one succeeds.
+            Files.delete(file);
+            PrivateFiles.syncPath(directory);
+            return decodePosition(content.flip());
+        } catch (IOException e) {
+            LOGGER.debug("Cannot withdraw the anchor {}: {}", file, e.toString());
+            return null;
+        }
     }
 
     /** Release 0.3.0 put the cluster ID and the node ID into the name, before an {@code @}; 0.2.0 put neither. */
@@ -173,6 +210,25 @@ public final class AnchorFiles implements AnchorStore, Closeable {
 
     private Path resolveFile(long incarnationId) {
         return directory.resolve(toFilePrefix(FORMAT_VERSION, dataDirectory) + Long.toHexString(incarnationId));
+    }
+
+    private Path resolveDeposit(long depositId) {
+        return directory.resolve(toFilePrefix(FORMAT_VERSION, dataDirectory) + "held-" + Long.toHexString(depositId));
+    }
+
+    private void writeAnchor(FileChannel output, Position position) throws IOException {
+        if (output.write(encodePosition(position), 0) != FILE_BYTES) {
+            throw new IOException("short write to an anchor in " + directory);
+        }
+        output.force(false);
+    }
+
+    private static @Nullable Position decodePosition(ByteBuffer content) {
+        if (content.remaining() != FILE_BYTES) {
+            return null;
+        }
+        Position position = new Position(content.getLong(0), content.getLong(Long.BYTES));
+        return content.equals(encodePosition(position)) ? position : null;
     }
 
     private static ByteBuffer encodePosition(Position position) {

@@ -15,8 +15,21 @@ public interface AnchorStore {
     @Nullable
     Position readPosition(long incarnationId);
 
-    /** A process writes for one {@code incarnationId}: a new one, or the one whose position it has read. */
+    /** {@code incarnationId} has no anchor here yet, or is the one that this process has last read or written. */
     void writePosition(long incarnationId, Position position) throws IOException;
+
+    /** Durably deletes the anchor of an incarnation for which this process no longer writes. */
+    void deletePosition(long incarnationId) throws IOException;
+
+    /** Returns false if this store keeps nothing. */
+    boolean isEnabled();
+
+    /** Keeps the anchor of another node under the random {@code depositId}. */
+    void depositPosition(long depositId, Position position) throws IOException;
+
+    /** Durably deletes and returns a deposited anchor. Returns null if it is missing or damaged, or if this call has not deleted it. */
+    @Nullable
+    Position withdrawPosition(long depositId);
 
     /** Returns the log position that release 0.2.0 or 0.3.0 has left in shared memory, or 0. */
     default long readFormat3Position(long clusterId, String nodeId) {

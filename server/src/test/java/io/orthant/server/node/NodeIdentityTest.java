@@ -27,7 +27,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Nodes at other addresses than their cluster knows, which the simulated network cannot show. */
+/** Nodes at other addresses than their cluster knows, and the steps of a real stop, which the simulator cannot show. */
 @Timeout(120)
 class NodeIdentityTest {
     private record TestNode(Node node, NodeOptions options, CompletableFuture<Integer> exitStatus) {}
@@ -94,6 +94,29 @@ class NodeIdentityTest {
         TestNode replacement = startNode("n2", "replacement", newAddress, newAddress, List.of(seedAddress));
 
         assertUserIsServed(replacement);
+    }
+
+    @Test
+    void nodeThatStopsBesideAnAbsentVoterKeepsItsVotesAcrossAReboot() throws Exception {
+        List<String> addresses = List.of(findFreeAddress(), findFreeAddress(), findFreeAddress());
+        TestNode holder = startNode("n1", "holder", addresses.get(0), addresses.get(0), addresses);
+        TestNode first = startNode("n2", "owner", addresses.get(1), addresses.get(1), addresses);
+        TestNode absent = startNode("n3", "absent", addresses.get(2), addresses.get(2), addresses);
+        foundCluster(holder, 3);
+        absent.node.close();
+        // The next process has not heard the notice of n3, and so takes it for crashed.
+        first.node.close();
+        TestNode second = startNode("n2", "owner", addresses.get(1), addresses.get(1), addresses);
+        waitForResponse(
+                second,
+                "/v1/updates",
+                "{\"updates\":[{\"op\":\"add\",\"tag\":\"b\",\"user_ids\":[1]}]}",
+                "update_count");
+
+        second.node.close();
+        AnchorFiles.deleteFromSharedMemory(directory.resolve("owner"));
+
+        assertUserIsServed(startNode("n2", "owner", addresses.get(1), addresses.get(1), addresses));
     }
 
     private void foundCluster(TestNode node, int nodeCount) throws Exception {

@@ -19,6 +19,8 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class AnchorFilesTest {
     private static final long INCARNATION_ID = 5;
@@ -57,6 +59,43 @@ class AnchorFilesTest {
         try (AnchorFiles anchors = AnchorFiles.open(anchorDirectory, dataDirectory)) {
             anchors.readPosition(INCARNATION_ID);
             anchors.writePosition(INCARNATION_ID + 1, new Position(1, 1));
+        }
+        assertThat(readAnchor(anchorDirectory)).isEqualTo(POSITION);
+    }
+
+    @Test
+    void returnsADepositOnceAlsoAfterARestart() throws IOException {
+        try (AnchorFiles anchors = AnchorFiles.open(anchorDirectory, dataDirectory)) {
+            anchors.depositPosition(INCARNATION_ID, POSITION);
+        }
+        try (AnchorFiles anchors = AnchorFiles.open(anchorDirectory, dataDirectory)) {
+            assertThat(anchors.readPosition(INCARNATION_ID)).isNull();
+            assertThat(anchors.withdrawPosition(INCARNATION_ID + 1)).isNull();
+            assertThat(anchors.withdrawPosition(INCARNATION_ID)).isEqualTo(POSITION);
+            assertThat(anchors.withdrawPosition(INCARNATION_ID)).isNull();
+        }
+        assertThat(anchorDirectory).isEmptyDirectory();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 7, 19, 20})
+    void returnsNoDamagedDeposit(int byteCount) throws IOException {
+        try (AnchorFiles anchors = AnchorFiles.open(anchorDirectory, dataDirectory)) {
+            anchors.depositPosition(INCARNATION_ID, POSITION);
+            Files.write(findAnchorFile(), new byte[byteCount]);
+
+            assertThat(anchors.withdrawPosition(INCARNATION_ID)).isNull();
+        }
+    }
+
+    @Test
+    void resumesAnIncarnationWhoseAnchorWasDeleted() throws IOException {
+        try (AnchorFiles anchors = AnchorFiles.open(anchorDirectory, dataDirectory)) {
+            anchors.writePosition(INCARNATION_ID, new Position(1, 1));
+            anchors.writePosition(INCARNATION_ID + 1, new Position(1, 2));
+            anchors.deletePosition(INCARNATION_ID);
+            assertThat(anchors.readPosition(INCARNATION_ID)).isNull();
+            anchors.writePosition(INCARNATION_ID, POSITION);
         }
         assertThat(readAnchor(anchorDirectory)).isEqualTo(POSITION);
     }

@@ -57,6 +57,27 @@ public final class SimulatedMachine implements AnchorStore {
         }
     }
 
+    @Override
+    public void deletePosition(long incarnationId) {
+        anchorsByIncarnationId.remove(incarnationId);
+    }
+
+    @Override
+    public boolean isEnabled() {
+        return true;
+    }
+
+    /** Both kinds of ID are random, so they share the map. */
+    @Override
+    public void depositPosition(long depositId, Position position) {
+        writePosition(depositId, position);
+    }
+
+    @Override
+    public @Nullable Position withdrawPosition(long depositId) {
+        return anchorsByIncarnationId.remove(depositId);
+    }
+
     public Map<Long, Position> copyAnchors() {
         return Map.copyOf(anchorsByIncarnationId);
     }

@@ -73,7 +73,6 @@ final class FaultInjector {
     private int packageMessagesUntilFault;
     private int stopCount;
     private int orderlyStopCount;
-    private boolean allowsOrderlyStops = true;
     private boolean isActive;
     private boolean hasInjectedFault;
 
@@ -114,10 +113,6 @@ final class FaultInjector {
         stopCount++;
         List.copyOf(pendingRepairs).forEach(this::runRepair);
         cluster.listAllNodes().forEach(SimulatedNode::start);
-    }
-
-    void setAllowsOrderlyStops(boolean allowsOrderlyStops) {
-        this.allowsOrderlyStops = allowsOrderlyStops;
     }
 
     int getOrderlyStopCount() {
@@ -178,8 +173,7 @@ final class FaultInjector {
     }
 
     void injectFault(SimulatedNode node) {
-        Fault fault = enabledFaults.get(random.nextInt(enabledFaults.size()));
-        injectFault(fault == Fault.ORDERLY_STOP && !allowsOrderlyStops ? Fault.KILL : fault, node);
+        injectFault(enabledFaults.get(random.nextInt(enabledFaults.size())), node);
     }
 
     private void injectFault(Fault fault, SimulatedNode node) {
@@ -216,6 +210,9 @@ final class FaultInjector {
             }
             case ORDERLY_STOP -> {
                 orderlyStopCount++;
+                if (random.nextInt(3) == 0) {
+                    node.disableHandover();
+                }
                 SimulatedProcess process = node.getMachine().findProcess();
                 node.stopOrderly(random.nextBoolean() ? node.getMachine()::cutPower : () -> {});
                 yield () -> {

@@ -18,7 +18,7 @@ import java.util.random.RandomGenerator;
 
 /**
  * Rounds of faults that change who holds a vote, under the checked load. They reach the limits of docs/guarantees.md: three voters
- * tolerate any reboots and empty disks beside one rollback or clone, and two voters tolerate one of these losses. No answer may be
+ * tolerate any reboots and empty disks beside one rollback or clone, and a cluster of two nodes tolerates one of these losses. No answer may be
  * wrong within those limits. After a round, the operator may run a recovery only if the rules leave a range without a quorum.
  */
 final class IdentityRun {
@@ -74,7 +74,7 @@ final class IdentityRun {
             faults.start();
             runForUpTo(4000);
         }
-        endRound(oldNodes.size() == 2);
+        endRound(oldNodes.size() == 2, false);
     }
 
     void runRandomRound() {
@@ -117,6 +117,7 @@ final class IdentityRun {
             case REBOOT_AT_SETTLEMENT -> fork.rebootLeaderAtSettlement();
             case FORK_AT_DEMOTION -> fork.forkAtDemotion();
             case FORK_AT_PROMOTION -> fork.forkAtPromotion();
+            case FORK_AT_HANDOVER -> fork.forkAtHandover();
             case RECOVERY_AFTER_ROLLBACK, RECOVERY_AFTER_UNDONE_RECOVERY -> {
                 recoverRolledBackDisk(round == ScriptedRound.RECOVERY_AFTER_UNDONE_RECOVERY);
                 return;
@@ -127,7 +128,11 @@ final class IdentityRun {
             }
         }
         simulation.runFor(Duration.ofMillis(random.nextLong(2500, 6000)));
-        endRound(round == ScriptedRound.FORK_AT_DEMOTION || round == ScriptedRound.FORK_AT_PROMOTION);
+        endRound(
+                false,
+                round == ScriptedRound.FORK_AT_DEMOTION
+                        || round == ScriptedRound.FORK_AT_PROMOTION
+                        || round == ScriptedRound.FORK_AT_HANDOVER);
     }
 
     private void loseState(String roundName, List<Loss> requiredLosses) {
@@ -138,9 +143,6 @@ final class IdentityRun {
         }
         load.getWorkload().setOperatorSuspended(random.nextInt(3) > 0);
         load.getWorkload().setWritesSuspended(random.nextInt(4) == 0);
-        // A demotion leaves two voters, which tolerate one loss.
-        faults.setAllowsOrderlyStops(
-                requiredLosses.stream().filter(loss -> loss != Loss.REBOOT).count() < 2);
         int orderlyStopCount = faults.getOrderlyStopCount();
         if (random.nextInt(3) == 0) {
             faults.start();
@@ -149,8 +151,7 @@ final class IdentityRun {
             schedule.isolateRandomNode();
         }
         schedule.runSteps(losses, List.copyOf(cluster.getNodes()));
-        faults.setAllowsOrderlyStops(true);
-        endRound(cluster.getNodes().size() == 2 || faults.getOrderlyStopCount() > orderlyStopCount);
+        endRound(cluster.getNodes().size() == 2, faults.getOrderlyStopCount() > orderlyStopCount);
     }
 
     /** With one node down, the orderly reboot of another needs no operator. */
@@ -170,6 +171,9 @@ final class IdentityRun {
         }
         runForUpTo(4000);
         NodeCore stoppedCore = stoppedNode.findCore();
+        if (random.nextInt(3) == 0) {
+            stoppedNode.disableHandover();
+        }
         stoppedNode.stopOrderly(() -> {
             stoppedNode.getMachine().cutPower();
             simulation.schedule(random.nextLong(2_000_000_000L), stoppedNode::start);
@@ -184,7 +188,7 @@ final class IdentityRun {
             runForUpTo(3000);
             deadNode.enable();
         }
-        endRound(true);
+        endRound(false, true);
     }
 
     /** A voter regains its vote although it cannot reach one other node. */
@@ -200,7 +204,7 @@ final class IdentityRun {
         ends.getFirst().start();
         cluster.waitUntilNoDefect(cluster::findRangeDefect, TIMEOUT);
         simulation.getNetwork().healLinks();
-        endRound(false);
+        endRound(false, false);
     }
 
     /** The operator gives up nodes that are dead or cut off. With none to give up, the recovery is needless, and must be harmless. */
@@ -326,16 +330,20 @@ final class IdentityRun {
         injector.beginRound();
     }
 
-    /** @param mayHaveHadTwoVoters whether a range may have had two voters, or a third one that is not settled */
-    private void endRound(boolean mayHaveHadTwoVoters) {
+    /**
+     * @param hadTwoNodes whether the cluster had two nodes during the round
+     * @param hadOrderlyStop whether a voter may have been demoted, or an anchor handed over
+     */
+    private void endRound(boolean hadTwoNodes, boolean hadOrderlyStop) {
         faults.stop();
         load.getWorkload().setOperatorSuspended(true);
-        injector.endRound(!mayHaveHadTwoVoters);
+        injector.endRound(!hadTwoNodes);
         Set<String> lostNodeIds = injector.getLostNodeIds();
         boolean hasOtherReboot = cluster.getNodes().stream()
                 .anyMatch(node -> !lostNodeIds.contains(node.getNodeId())
                         && node.getMachine().getAnchorLossCount() > initialAnchorLossCounts.getOrDefault(node, 0));
-        boolean hasChangedVoterCount = mayHaveHadTwoVoters && cluster.getNodes().size() > 2;
+        boolean hasChangedVoterCount =
+                (hadTwoNodes || hadOrderlyStop) && cluster.getNodes().size() > 2;
         boolean mayNeedOperator =
                 lostNodeIds.size() > 1 || (lostNodeIds.size() == 1 && (hasOtherReboot || hasChangedVoterCount));
         ElectionRules rules = new ElectionRules(cluster, lostNodeIds);

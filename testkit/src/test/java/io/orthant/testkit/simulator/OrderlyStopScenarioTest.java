@@ -16,19 +16,31 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The voter n3 is down while the leader n1 or the follower n2 stops. The spare nodes get no snapshot, so no repair replaces n3, as in a cluster of three nodes. */
+@ParameterizedClass
+@ValueSource(booleans = {true, false})
 class OrderlyStopScenarioTest {
     private static final long ABSENCE_MILLIS = 31_000;
 
     private final Scenario scenario = new Scenario();
     private final SimulatedNode absentNode = scenario.getNode("n3");
 
+    /** False stands for a cluster whose upgrade from 0.4.0 has not ended, and which demotes n3. */
+    @Parameter
+    private boolean allowsHandover;
+
     @BeforeEach
     void splitRange() {
+        if (!allowsHandover) {
+            scenario.cluster.getNodes().forEach(SimulatedNode::disableHandover);
+            scenario.cluster.addStartListener(SimulatedNode::disableHandover);
+        }
         scenario.splitRange(Scenario.RIGHT_RANGE_ID);
         scenario.runForMillis(1000);
         delayMessages((_, _, _) -> 0);

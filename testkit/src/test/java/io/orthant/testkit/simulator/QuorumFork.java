@@ -119,6 +119,23 @@ final class QuorumFork {
         }
     }
 
+    /** A node and its clone both ask for the anchor that it has handed over. One of them then meets the voter that was dead. */
+    void forkAtHandover() {
+        voters.get(2).disable();
+        SimulatedNode original = voters.get(1);
+        original.stopOrderly(random.nextBoolean() ? original.getMachine()::cutPower : () -> {});
+        simulation.runUntil(() -> !original.isRunning(), ENTRY_TIMEOUT);
+        List<SimulatedNode> machines = new ArrayList<>(List.of(original, injectLoss(Loss.CLONE, original)));
+        original.start();
+        Collections.shuffle(machines, random);
+        for (SimulatedNode machine : machines) {
+            schedule.separateMachines(List.of(machine));
+            simulation.runFor(Duration.ofMillis(random.nextLong(2500)));
+        }
+        voters.get(2).enable();
+        separateLeaderWith(machines.get(random.nextInt(2)));
+    }
+
     private SimulatedNode replaceSecondVoter() {
         SimulatedNode replacement = injectLoss(Loss.REPLACEMENT, voters.get(1));
         schedule.separateMachines(List.of(voters.get(1)));
@@ -129,6 +146,7 @@ final class QuorumFork {
     private SimulatedNode stopBesideDeadVoter() {
         voters.get(2).disable();
         SimulatedNode stoppedNode = voters.get(random.nextInt(2));
+        stoppedNode.disableHandover();
         stoppedNode.stopOrderly(stoppedNode::start);
         return stoppedNode;
     }

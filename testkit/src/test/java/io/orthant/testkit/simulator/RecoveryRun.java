@@ -296,7 +296,7 @@ final class RecoveryRun {
             for (int count = 0; count < 2; count++) {
                 supersededNodes.forEach(SimulatedNode::start);
                 cluster.waitUntilNoDefect(
-                        () -> supersededNodes.stream().anyMatch(this::knowsParticipant)
+                        () -> supersededNodes.stream().anyMatch(this::mustExit)
                                 ? "one of the excluded nodes " + supersededNodes + " still runs"
                                 : null,
                         TIMEOUT);
@@ -309,12 +309,15 @@ final class RecoveryRun {
         simulation.getNetwork().setRouter(null);
     }
 
-    /** No participant dials an excluded node, so one that was cut off before it heard of any goes on running. */
-    private boolean knowsParticipant(SimulatedNode node) {
+    /** No participant dials an excluded node, so one that has no replica and knows the address of no participant goes on running. */
+    private boolean mustExit(SimulatedNode node) {
         return node.isRunning()
                 && (!node.findCore().getReplicas().isStarted()
+                        || !node.getReplicas().isEmpty()
                         || cluster.getNodes().stream()
-                                .anyMatch(member -> node.findCore().getView().findNode(member.getNodeId()) != null));
+                                .anyMatch(member -> node.findCore().getView().findNode(member.getNodeId()) != null
+                                        || node.getSeedAddresses()
+                                                .contains(member.getMachine().getAddress())));
     }
 
     private void startReplacements() {

@@ -15,7 +15,8 @@ enum ScriptedRound {
     FORK_AT_PROMOTION(false),
     RECOVERY_AFTER_ROLLBACK(true),
     RECOVERY_AFTER_UNDONE_RECOVERY(true),
-    RECOVERY_OF_UNREGISTERED_SAVE(true);
+    RECOVERY_OF_UNREGISTERED_SAVE(true),
+    FORK_AT_HANDOVER(false);
 
     /** A prime, so that each round meets every other setting that a seed's remainder selects. */
     static final int SEED_PERIOD = 29;

@@ -5,6 +5,7 @@ import io.orthant.client.ErrorCode;
 import io.orthant.client.OrthantException;
 import io.orthant.server.node.NodeCore;
 import io.orthant.server.placement.cluster.PlacementOptions;
+import io.orthant.server.replica.ReplicaHost;
 import io.orthant.server.replica.range.LocalReplica;
 import io.orthant.server.runtime.EventLoop;
 import io.orthant.server.security.TokenRegistry;
@@ -35,7 +36,7 @@ final class SimulatedNode {
     /** A node with this heap evicts every tag. A budget in between would not be deterministic, since all nodes of a JVM share tag indexes. */
     private static final long EVICTING_HEAP_BYTES = 256 << 10;
 
-    /** The timeouts of the two steps of an orderly stop, as in {@code Node}. */
+    /** The timeouts of the steps of an orderly stop, as in {@code Node}. The handover gets what the demotion leaves. */
     private static final Duration DEMOTION_TIMEOUT = Duration.ofSeconds(7);
 
     private static final Duration TRANSFER_TIMEOUT = Duration.ofMillis(500);
@@ -82,6 +83,10 @@ final class SimulatedNode {
 
     String getNodeId() {
         return machine.getNodeId();
+    }
+
+    List<String> getSeedAddresses() {
+        return options.placement().seedAddresses();
     }
 
     SimulatedMachine getMachine() {
@@ -163,11 +168,26 @@ final class SimulatedNode {
                 afterExit.run();
             }
         });
-        loop.execute(() -> runStep(
-                loop,
-                stoppingCore::demoteAbsentVoters,
-                DEMOTION_TIMEOUT,
-                () -> runStep(loop, stoppingCore::transferLeaderships, TRANSFER_TIMEOUT, exit)));
+        loop.execute(() -> {
+            long startNanos = loop.getNanoTime();
+            runStep(loop, stoppingCore::demoteAbsentVoters, DEMOTION_TIMEOUT, () -> {
+                Duration remaining = DEMOTION_TIMEOUT.minusNanos(loop.getNanoTime() - startNanos);
+                runStep(
+                        loop,
+                        stoppingCore::transferLeaderships,
+                        TRANSFER_TIMEOUT,
+                        remaining.isPositive()
+                                ? () -> runStep(loop, stoppingCore::handOverAnchor, remaining, exit)
+                                : exit);
+            });
+        });
+    }
+
+    /** Makes an orderly stop of the running process demote an absent voter, as it does until an upgrade from 0.4.0 has ended. */
+    void disableHandover() {
+        if (findCore() != null) {
+            ((ReplicaHost) core.getReplicas()).setMayHandOverAnchor(() -> false);
+        }
     }
 
     /** Runs {@code nextStep} once, when {@code step} has called back or after {@code timeout}. */

@@ -1,5 +1,6 @@
 package io.orthant.testkit.simulator;
 
+import io.orthant.server.replica.ReplicaLogs;
 import io.orthant.server.simulated.SimulatedDisk;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -149,9 +150,10 @@ final class StateLossInjector {
     /**
      * Keeps a random machine of each node. All other faults must have ended.
      *
-     * @param keepsPredecessors false if a range may have had two voters, of which an old disk outvotes a later empty one
+     * @param keepsPredecessors false if the cluster had two nodes, of which an old disk outvotes a later empty one
      */
     void endRound(boolean keepsPredecessors) {
+        requireDistinctIncarnations();
         for (SimulatedNode node : List.copyOf(cluster.getExtraNodes())) {
             if (random.nextBoolean()) {
                 cluster.setMember(node);
@@ -170,6 +172,19 @@ final class StateLossInjector {
         predecessorsByNodeId.keySet().removeAll(copiedNodeIds);
         cluster.getSimulation().getNetwork().setRouter(null);
         cluster.getSimulation().trace(() -> "the remaining machines are " + cluster.getNodes());
+    }
+
+    private void requireDistinctIncarnations() {
+        Set<Long> incarnationIds = new TreeSet<>();
+        for (SimulatedNode node : cluster.listAllNodes()) {
+            if (node.findCore() != null
+                    && node.findCore().getReplicas().isStarted()
+                    && !incarnationIds.add(
+                            ReplicaLogs.getNodeIdentity(node.findCore().getReplicas())
+                                    .incarnationId())) {
+                throw new AssertionError(node + " has the incarnation of another process");
+            }
+        }
     }
 
     private void stopPredecessor(SimulatedNode node) {

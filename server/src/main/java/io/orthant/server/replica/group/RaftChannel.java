@@ -97,6 +97,8 @@ public final class RaftChannel {
     /** True until the first tick, so that a node that has just started is handed no leadership. */
     private boolean isDegraded = true;
 
+    private boolean discardsEnvelopes;
+
     public RaftChannel(Environment environment, Transport transport, NodeStore store, Listener listener) {
         loop = environment.loop();
         startNanos = loop.getNanoTime();
@@ -184,7 +186,15 @@ public final class RaftChannel {
         }
     }
 
+    /** Ends the Raft messages of this process, which is about to exit. */
+    public void discardEnvelopes() {
+        discardsEnvelopes = true;
+    }
+
     void send(String nodeId, Envelope envelope) {
+        if (discardsEnvelopes) {
+            return;
+        }
         Peer peer = peers.computeIfAbsent(nodeId, Peer::new);
         queueFrame(peer);
         peer.envelopes.add(envelope);

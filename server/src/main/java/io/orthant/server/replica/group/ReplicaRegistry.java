@@ -31,6 +31,9 @@ public interface ReplicaRegistry extends LocalReplicas, Replica.Host {
     /** See {@code ReplicaRecovery#setFrozen}. */
     boolean isFrozen();
 
+    /** Moves the node and all its replicas to {@code incarnationId}; see {@code NodeStore#replaceIncarnation}. */
+    void replaceIncarnation(long incarnationId, Runnable callback);
+
     Replica createReplica(int replicaId, RangeState state, long term, long storeId);
 
     /** Deletes the local replica of that range if {@code image} shows its removal, and has all that it has committed. */

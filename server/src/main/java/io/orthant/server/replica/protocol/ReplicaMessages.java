@@ -9,6 +9,7 @@ import io.orthant.server.replica.range.LogRecords.DiskPosition;
 import io.orthant.server.replica.range.RangeDescriptor;
 import io.orthant.server.replica.range.RangeImage;
 import io.orthant.server.replica.state.TermHistory;
+import io.orthant.server.runtime.AnchorStore;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -30,6 +31,12 @@ public final class ReplicaMessages {
             ReachabilityReply.class,
             StopNotice.class,
             StopAcknowledgement.class,
+            AnchorOffer.class,
+            AnchorGrant.class,
+            AnchorDeposit.class,
+            AnchorReceipt.class,
+            AnchorRequest.class,
+            AnchorReturn.class,
             RemovalQuery.class,
             ConversionReport.class);
 
@@ -152,6 +159,23 @@ public final class ReplicaMessages {
      */
     public record StopAcknowledgement(
             @OptionalField(1) @Nullable Long runId) {}
+
+    /** The stopping sender asks the recipient to keep its anchor under the random {@code depositId}. See {@code AnchorHandover}. */
+    public record AnchorOffer(long depositId) {}
+
+    /** @param nonce valid for one {@link AnchorDeposit}; null if the sender refuses */
+    public record AnchorGrant(long depositId, @Nullable Long nonce) {}
+
+    /** The sender has deleted its anchor, which was at {@code position}. */
+    public record AnchorDeposit(long depositId, long nonce, AnchorStore.Position position) {}
+
+    public record AnchorReceipt(long depositId) {}
+
+    /** The sender's process, which has {@code runId}, asks for a deposited anchor. */
+    public record AnchorRequest(long depositId, long runId) {}
+
+    /** @param position null if the sender has lost the anchor, or has returned it to a process with another {@code runId} */
+    public record AnchorReturn(long runId, AnchorStore.@Nullable Position position) {}
 
     private ReplicaMessages() {}
 }

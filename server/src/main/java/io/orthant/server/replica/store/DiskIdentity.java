@@ -96,6 +96,15 @@ public final class DiskIdentity {
         identity = identity.withStoreId(drawId());
     }
 
+    void setIncarnationId(long incarnationId) {
+        identity = identity.withIncarnationId(incarnationId);
+    }
+
+    /** Returns the last batch that anything may rely on. */
+    public AnchorStore.Position getAnchorPosition() {
+        return new AnchorStore.Position(runId, durableSequence);
+    }
+
     void setDurableStoreId(long storeId) {
         durableStoreId = storeId;
     }
@@ -123,7 +132,7 @@ public final class DiskIdentity {
                 : null;
     }
 
-    private boolean lacksBatch(long batchRunId, long sequence) {
+    public boolean lacksBatch(long batchRunId, long sequence) {
         long endSequence = durableSequence + 1;
         for (Run run : runs.reversed()) {
             if (run.runId() == batchRunId) {

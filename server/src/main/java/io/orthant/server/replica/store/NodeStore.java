@@ -8,8 +8,10 @@ import io.orthant.server.replica.range.LogRecords.ReplicaImage;
 import io.orthant.server.replica.range.RangeDescriptor;
 import io.orthant.server.runtime.AnchorStore;
 import io.orthant.server.runtime.Environment;
+import io.orthant.server.runtime.Workers.Priority;
 import io.orthant.server.wal.WriteAheadLog;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -28,7 +30,7 @@ public final class NodeStore implements WriteAheadLog.Owner {
     private final SegmentFiles segmentFiles;
     private final AnchorStore anchors;
     private final DiskIdentity diskIdentity;
-    private final long incarnationId;
+    private final Environment environment;
     private final WitnessTracker witnesses;
     private final Supplier<LongStream> imageFileNumbers;
     private final NavigableMap<Long, Integer> tombstones;
@@ -39,6 +41,9 @@ public final class NodeStore implements WriteAheadLog.Owner {
     private final BooleanSupplier keepsFormatOf040;
     private final SharedDefinitionsWriter sharedDefinitions;
     private long imageFileNumber;
+
+    /** The incarnation whose anchor gets the batch that is being written. */
+    private long batchIncarnationId;
 
     /** The value of {@link #keepsFormatOf040} for the batch that is being written. */
     private volatile boolean isBatchInFormatOf040 = true;
@@ -55,6 +60,7 @@ public final class NodeStore implements WriteAheadLog.Owner {
             BooleanSupplier keepsFormatOf040) {
         this.keepsFormatOf040 = keepsFormatOf040;
         sharedDefinitions = new SharedDefinitionsWriter(environment.disk());
+        this.environment = environment;
         this.imageFileNumbers = imageFileNumbers;
         nodeId = environment.nodeId();
         NodeImage image = stored.nodeImage();
@@ -62,7 +68,6 @@ public final class NodeStore implements WriteAheadLog.Owner {
         this.segmentFiles = segmentFiles;
         anchors = environment.anchors();
         diskIdentity = new DiskIdentity(stored, environment.random());
-        incarnationId = diskIdentity.getIdentity().incarnationId();
         witnesses = new WitnessTracker(image == null ? Map.of() : image.peerPositions());
         for (StoredReplica replica : stored.replicas()) {
             if (diskIdentity.isStoreNew()) {
@@ -83,7 +88,7 @@ public final class NodeStore implements WriteAheadLog.Owner {
         return segmentFiles;
     }
 
-    /** The incarnation ID is the same for the whole process. The store ID is that of new replicas. */
+    /** The incarnation ID is that of all replicas. The store ID is that of new replicas. */
     public Identity getIdentity() {
         return diskIdentity.getIdentity();
     }
@@ -156,6 +161,20 @@ public final class NodeStore implements WriteAheadLog.Owner {
                 });
     }
 
+    /** Runs {@code callback} once the log names {@code incarnationId}, and the anchor of the previous incarnation is deleted. */
+    public void replaceIncarnation(long incarnationId, Runnable callback) {
+        long previousId = getIdentity().incarnationId();
+        diskIdentity.setIncarnationId(incarnationId);
+        writeNodeImage(() -> environment.workers().execute(Priority.BACKGROUND, () -> {
+            try {
+                anchors.deletePosition(previousId);
+            } catch (IOException e) {
+                throw new UncheckedIOException("cannot delete the anchor: " + e.getMessage(), e);
+            }
+            environment.loop().execute(callback);
+        }));
+    }
+
     /** Such a batch does not advance the node's own position, so idle nodes do not keep each other writing. */
     public void writePeerPositions() {
         if (witnesses.hasChangedPeerPositions()) {
@@ -166,6 +185,7 @@ public final class NodeStore implements WriteAheadLog.Owner {
     @Override
     public void prepareBatch() {
         isBatchInFormatOf040 = keepsFormatOf040.getAsBoolean();
+        batchIncarnationId = getIdentity().incarnationId();
         writePeerPositions();
         if (imageFileNumber < log.getFileNumber()) {
             writeNodeImage(() -> {});
@@ -179,7 +199,7 @@ public final class NodeStore implements WriteAheadLog.Owner {
 
     @Override
     public void anchorBatch(long sequence) throws IOException {
-        anchors.writePosition(incarnationId, new AnchorStore.Position(diskIdentity.getRunId(), sequence));
+        anchors.writePosition(batchIncarnationId, new AnchorStore.Position(diskIdentity.getRunId(), sequence));
     }
 
     @Override

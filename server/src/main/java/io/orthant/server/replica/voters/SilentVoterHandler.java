@@ -19,13 +19,16 @@ import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps a silent voter from blocking the admission of a rebooted one, which needs both other voters (journal/replica-identity.md).
  *
  * <ul>
  *   <li>If only the link from the leader to that voter is cut, a follower that reaches it takes over.
- *   <li>If it is down, an orderly stop of this node has it demoted first.
+ *   <li>If it is down, an orderly stop of this node {@linkplain AnchorHandover hands its anchor} to a peer, so that it needs no admission.
+ *       If no peer can keep the anchor, the stop has that voter demoted instead.
  * </ul>
  */
 public final class SilentVoterHandler {
@@ -43,13 +46,31 @@ public final class SilentVoterHandler {
     private final Replica.Host host;
     private final EventLoop loop;
     private final Collection<Replica> replicas;
-    private final Set<String> answeredNodeIds = new TreeSet<>();
+    private final BooleanSupplier mayHandOver;
+    private final AnchorHolder holder;
+    private final AnchorHandover handover;
+    private final AnchorReclaim reclaim;
+
+    /** In the order of their answers. */
+    private final Set<String> answeredNodeIds = new LinkedHashSet<>();
+
+    /** The peer that shall keep the anchor; null if the last check found no need, or no such peer. */
+    private @Nullable String holderNodeId;
+
     private long nextTransferNanos;
+    private long stopNanos;
     private boolean isStopping;
 
-    /** @param replicas a live view */
-    public SilentVoterHandler(ReplicaRegistry host, Collection<Replica> replicas) {
+    /**
+     * @param replicas a live view
+     * @param mayHandOver whether the cluster's feature version has the handover of an anchor
+     */
+    public SilentVoterHandler(ReplicaRegistry host, Collection<Replica> replicas, BooleanSupplier mayHandOver) {
         this.host = host;
+        this.mayHandOver = mayHandOver;
+        holder = new AnchorHolder(host);
+        handover = new AnchorHandover(host);
+        reclaim = new AnchorReclaim(host);
         this.replicas = replicas;
         loop = host.getEnvironment().loop();
         nextTransferNanos = loop.getNanoTime();
@@ -58,6 +79,11 @@ public final class SilentVoterHandler {
         host.registerHandler(StopNotice.class, this::handleStopNotice);
         host.registerHandler(StopAcknowledgement.class, this::handleStopAcknowledgement);
         host.repeatTask(ReplicaTicks.TICKS_PER_SECOND, this::queryLinks);
+    }
+
+    /** Called once the replicas have started. */
+    public void start() {
+        reclaim.start();
     }
 
     private void queryLinks() {
@@ -106,16 +132,64 @@ public final class SilentVoterHandler {
 
     /**
      * Announces the stop. Runs {@code callback} once each other voter has answered or is silent, and each range with one absent
-     * third voter has demoted it. The caller needs a timeout.
+     * third voter has demoted it, unless a peer can keep the anchor. The caller needs a timeout.
      */
     public void demoteAbsentVoters(Runnable callback) {
-        isStopping = true;
+        if (!isStopping) {
+            isStopping = true;
+            stopNanos = loop.getNanoTime();
+            holder.refuseOffers();
+        }
+        pollUntil(this::checkVoters, callback);
+    }
+
+    /** The last step before the exit, since the replicas no longer count after a handover. The caller needs a timeout. */
+    public void handOverAnchor(Runnable callback) {
+        pollUntil(() -> advanceHandover() && !holder.isAwaitingDeposit(), callback);
+    }
+
+    private void pollUntil(BooleanSupplier condition, Runnable callback) {
+        if (condition.getAsBoolean()) {
+            callback.run();
+        } else {
+            loop.schedule(ReplicaTicks.TICK_NANOS, () -> pollUntil(condition, callback));
+        }
+    }
+
+    /** Returns whether the handover has ended, or is not needed. */
+    private boolean advanceHandover() {
+        if (handover.hasBegun()) {
+            handover.sendDeposit();
+            return handover.hasEnded();
+        }
+        boolean isChecked = checkVoters();
+        // A peer that is stopped at the same time may reboot too, and has announced that by then.
+        if (isChecked && holderNodeId != null && loop.getNanoTime() - stopNanos >= ANSWER_NANOS) {
+            reclaim.cancel();
+            handover.offerAnchor(holderNodeId);
+        }
+        return isChecked && holderNodeId == null;
+    }
+
+    private @Nullable String selectHolder() {
+        return answeredNodeIds.stream()
+                .filter(nodeId -> mayHandOver.getAsBoolean()
+                        && !host.getChannel().hasAnnouncedStop(nodeId)
+                        && !host.getChannel().isSilent(nodeId)
+                        && !handover.hasRefused(nodeId))
+                .findFirst()
+                .orElse(null);
+    }
+
+    /** Requests the demotions that are needed, or else sets {@link #holderNodeId}. Returns whether nothing is left to wait for. */
+    private boolean checkVoters() {
         RaftChannel channel = host.getChannel();
         Set<String> unansweredNodeIds = new TreeSet<>();
         replicas.forEach(replica -> listOtherVoters(replica).forEach(voter -> unansweredNodeIds.add(voter.nodeId())));
         unansweredNodeIds.removeAll(answeredNodeIds);
         Set<String> absentNodeIds = new TreeSet<>();
-        boolean isComplete = true;
+        boolean isComplete =
+                answeredNodeIds.stream().noneMatch(nodeId -> reclaim.isWaitingFor(nodeId) && !channel.isSilent(nodeId));
         for (String nodeId : unansweredNodeIds) {
             host.getTransport()
                     .send(
@@ -131,14 +205,17 @@ public final class SilentVoterHandler {
                 isComplete = false;
             }
         }
+        String candidateNodeId = selectHolder();
+        holderNodeId = null;
         for (Replica replica : replicas) {
-            isComplete &= requestDemotion(replica, absentNodeIds, unansweredNodeIds);
+            Member absent = findAbsentVoter(replica, absentNodeIds, unansweredNodeIds);
+            boolean handsOver = absent != null && absent.isVoter() && candidateNodeId != null;
+            if (handsOver) {
+                holderNodeId = candidateNodeId;
+            }
+            isComplete &= requestDemotion(replica.getRaft(), handsOver ? null : absent);
         }
-        if (isComplete) {
-            callback.run();
-        } else {
-            loop.schedule(ReplicaTicks.TICK_NANOS, () -> demoteAbsentVoters(callback));
-        }
+        return isComplete;
     }
 
     /** Includes a demoted one. */
@@ -149,20 +226,26 @@ public final class SilentVoterHandler {
                 .toList();
     }
 
-    /** Returns whether {@code replica} needs no demotion, or has committed it. */
-    private boolean requestDemotion(Replica replica, Set<String> absentNodeIds, Set<String> unansweredNodeIds) {
-        RaftNode raft = replica.getRaft();
-        Configuration latest = raft.getLog().getLatestConfiguration();
+    /** Returns the only other voter that has not answered, if it is absent and {@code replica} has a vote to lose. */
+    private static @Nullable Member findAbsentVoter(
+            Replica replica, Set<String> absentNodeIds, Set<String> unansweredNodeIds) {
         List<Member> unanswered = listOtherVoters(replica).stream()
                 .filter(voter -> unansweredNodeIds.contains(voter.nodeId()))
                 .toList();
-        if (unanswered.size() != 1
-                || !absentNodeIds.contains(unanswered.getFirst().nodeId())
-                || !raft.isSettledVoter()) {
+        return unanswered.size() == 1
+                        && absentNodeIds.contains(unanswered.getFirst().nodeId())
+                        && replica.getRaft().isSettledVoter()
+                ? unanswered.getFirst()
+                : null;
+    }
+
+    /** Returns whether {@code absent} is null, or its demotion has committed. */
+    private static boolean requestDemotion(RaftNode raft, @Nullable Member absent) {
+        if (absent == null) {
             raft.setAbsentVoterId(0);
             return true;
         }
-        Member absent = unanswered.getFirst();
+        Configuration latest = raft.getLog().getLatestConfiguration();
         raft.setAbsentVoterId(absent.replicaId());
         // A repair that has promoted a fourth voter removes the absent one next.
         return absent.isVoter()
