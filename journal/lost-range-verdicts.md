@@ -27,3 +27,10 @@ After a pause of the node itself, both verdicts are void.
 ## Cost
 
 Requests in the last 0.4 s of an outage used to succeed late, and now fail. A healthy round reads one more field in a repair pass, and a healthy update runs no new code. The first 1.5 s of a silent outage are as before.
+
+Five healthy nodes on four shared cores took 400 counts/s and 400 updates/s over eight ranges, in three alternating runs. The noise of the host exceeds any difference.
+
+| Median / p99, ms | 0.4.0 | After |
+|---|---|---|
+| Counts | 9.8 / 32, 5.4 / 20, 12.6 / 39 | 10.6 / 30, 11.3 / 32, 9.7 / 32 |
+| Updates | 23 / 55, 15 / 35, 29 / 65 | 25 / 52, 25 / 50, 24 / 58 |
