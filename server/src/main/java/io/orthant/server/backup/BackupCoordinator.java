@@ -263,6 +263,7 @@ public final class BackupCoordinator {
                         + view.getIdType().getWireName() + " IDs; restore it into a cluster founded with --id-type "
                         + manifest.idType().getWireName());
             }
+            finishInterruptedRules();
             StoredBackup backup = new StoredBackup(name, manifest, restoreOptions);
             restores.restoreBackup(backup, options).join();
             ruleRestore.setRules(manifest.retentionRules());
@@ -274,7 +275,14 @@ public final class BackupCoordinator {
 
     /** See {@link RestoreProtocol#abandonRestore}. It needs no backup directory, and does not block. */
     public CompletableFuture<AbandonResult> abandonRestore(CommandOptions options) {
-        return restores.abandonRestore(options);
+        return restores.abandonRestore(options).thenApplyAsync(result -> {
+            finishInterruptedRules();
+            return result;
+        }, Thread::startVirtualThread);
+    }
+
+    private void finishInterruptedRules() {
+        ruleRestore.finishInterruptedRules(() -> queries.readRestoreFences(STEP_TIMEOUT.toMillis()).join());
     }
 
     /** See {@link RestoreProtocol#issueFencingToken}. It does not block. */

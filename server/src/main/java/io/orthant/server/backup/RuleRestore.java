@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -72,6 +73,18 @@ record RuleRestore(
         }
     }
 
+    /** Sets the rules of a restore that has committed and was interrupted, if there is one. It blocks. */
+    void finishInterruptedRules(Supplier<List<RestoreFence>> fences) {
+        String text = view.getMetadata().get(METADATA_KEY);
+        if (text != null && fences.get().stream().anyMatch(fence -> isCommitted(text, fence))) {
+            finishRules(text);
+        }
+    }
+
+    private static boolean isCommitted(String text, RestoreFence fence) {
+        return text.startsWith(fence.restoredEpoch() + " ");
+    }
+
     /** A longer prefix comes first, since it may exempt tags from the rule of a shorter one. */
     private void setRulesWhile(List<RetentionRule> rules, BooleanSupplier condition) {
         List<RetentionRule> ordered = rules.stream()
@@ -97,11 +110,12 @@ record RuleRestore(
             RestoreFence fence = replica == null || !replica.isLeader()
                     ? null
                     : replica.getView().attributes().fence();
-            if (text == null || fence == null || !text.startsWith(fence.restoredEpoch() + " ")) {
+            if (text == null || fence == null || !isCommitted(text, fence)) {
                 schedulePoll(POLL_PERIOD);
                 return;
             }
             Thread.startVirtualThread(() -> {
+                LockSupport.parkNanos(TAKEOVER_DELAY.toNanos());
                 finishRules(text);
                 loop.execute(() -> schedulePoll(RETRY_DELAY));
             });
@@ -111,7 +125,6 @@ record RuleRestore(
     /** It stops once the restore itself has finished, after which an operator may change the rules. */
     private void finishRules(String text) {
         String name = text.substring(text.indexOf(' ') + 1);
-        LockSupport.parkNanos(TAKEOVER_DELAY.toNanos());
         try {
             setRulesWhile(
                     new BackupDirectory(storage, name).readManifest().retentionRules(),
