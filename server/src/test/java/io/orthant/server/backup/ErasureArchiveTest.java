@@ -9,6 +9,7 @@ import io.orthant.bitmap.ids.IdSets;
 import io.orthant.bitmap.ids.StringId;
 import io.orthant.bitmap.ids.UpdateBatch;
 import io.orthant.client.api.IdType;
+import io.orthant.server.ExpectedToFail;
 import io.orthant.server.replica.erasures.Erasure;
 import io.orthant.server.replica.erasures.UserDigests;
 import io.orthant.server.storage.DirectoryStorage;
@@ -134,6 +135,16 @@ class ErasureArchiveTest {
     }
 
     @Test
+    @ExpectedToFail(reason = "nothing in the location proves the end of a chain", message = "Expecting code to raise a throwable")
+    void refusesTheLossOfTheNewestFile() throws IOException {
+        archive.startRecord(0);
+        writeDeletion(CLUSTER_ID, DAY_MILLIS, 8, 1);
+        Files.delete(findErasureFile());
+
+        assertRefusal(createManifest(1, 7), "missing");
+    }
+
+    @Test
     void writesNothingIntoAnEmptyMountPoint() {
         assertThatIOException().isThrownBy(() -> writeDeletion(CLUSTER_ID, 0, 1, 7));
 
@@ -144,14 +155,9 @@ class ErasureArchiveTest {
     void damagedFileIsAGap() throws IOException {
         archive.startRecord(0);
         writeDeletion(CLUSTER_ID, DAY_MILLIS, 8, 1);
-        try (Stream<Path> files = Files.walk(root)) {
-            Path file = files.filter(path -> path.toString().endsWith(".erasures"))
-                    .findFirst()
-                    .orElseThrow();
-            byte[] bytes = Files.readAllBytes(file);
-            bytes[20] ^= 1;
-            Files.write(file, bytes);
-        }
+        byte[] bytes = Files.readAllBytes(findErasureFile());
+        bytes[20] ^= 1;
+        Files.write(findErasureFile(), bytes);
         assertRefusal(createManifest(1, 7), "is damaged");
         writeDeletion(CLUSTER_ID, DAY_MILLIS, 9, 2);
 
@@ -217,6 +223,12 @@ class ErasureArchiveTest {
 
         assertThat(filterUsers(files, IdSet.ofStrings(List.of(ann, bob))).listStrings())
                 .containsExactly(bob);
+    }
+
+    private Path findErasureFile() throws IOException {
+        try (Stream<Path> files = Files.walk(root)) {
+            return files.filter(path -> path.toString().endsWith(".erasures")).findFirst().orElseThrow();
+        }
     }
 
     private void assertRefusal(Manifest manifest, String cause) {

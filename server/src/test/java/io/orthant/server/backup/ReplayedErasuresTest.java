@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.orthant.bitmap.ids.IdSet;
 import io.orthant.client.api.StreamPosition;
 import io.orthant.client.api.StreamSegment;
+import io.orthant.server.ExpectedToFail;
 import io.orthant.server.replica.erasures.Erasure;
 import io.orthant.server.replica.erasures.ErasureSource;
 import java.util.List;
@@ -35,6 +36,15 @@ class ReplayedErasuresTest {
                 .containsExactly(1, 3, 4);
         assertThat(omitIncludedUsers(new ErasureSource("a", 2, 0, 20), 1, 2, 3, 4))
                 .containsExactly(2, 3, 4);
+    }
+
+    /** The user is deleted at offset 15, and again at offset 90, which only the replay has read. */
+    @Test
+    @ExpectedToFail(reason = "a batch does not record the offset of each deletion", message = "could not find")
+    void secondDeletionInABatchAcrossThePositionApplies() {
+        replayed.addErasure(createDeletion(1), new ErasureSource("a", 1, 10, 20));
+
+        assertThat(omitIncludedUsers(new ErasureSource("a", 1, 0, 99), 1)).containsExactly(1);
     }
 
     private long[] omitIncludedUsers(ErasureSource source, long... userIds) {
