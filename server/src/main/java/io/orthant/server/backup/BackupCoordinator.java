@@ -245,8 +245,8 @@ public final class BackupCoordinator {
         BackupDirectory directory = new BackupDirectory(storage, name);
         return translateFailures(name, ErrorCode.INVALID_REQUEST, () -> {
             Manifest manifest = directory.readManifest();
-            var _ = verifyErasures(manifest, false);
-            return verifyFiles(name, manifest, new HashSet<>());
+            long lastMillis = verifyErasures(manifest, false).findLastMillis();
+            return verifyFiles(name, manifest, new HashSet<>()).withErasuresUntil(lastMillis);
         });
     }
 
@@ -269,7 +269,9 @@ public final class BackupCoordinator {
             ruleRestore.setRules(manifest.retentionRules());
             // A request that has only finished a committed restore has loaded nothing.
             ContentCounts counts = backup.loadedCounts;
-            return counts == null ? manifest.createSummary(name) : manifest.createSummary(name, counts);
+            BackupSummary summary = counts == null ? manifest.createSummary(name) : manifest.createSummary(name, counts);
+            Long lastMillis = backup.lastErasureMillis;
+            return lastMillis == null ? summary : summary.withErasuresUntil(lastMillis);
         });
     }
 
@@ -378,11 +380,8 @@ public final class BackupCoordinator {
         }
     }
 
-    /** Returns the number of erasure files since the backup. */
-    private int verifyErasures(Manifest manifest, boolean allowsGaps) throws IOException {
-        return openArchive(manifest.origin().dataSetId())
-                .readChain(manifest, allowsGaps)
-                .countLaterFiles();
+    private ErasureChain verifyErasures(Manifest manifest, boolean allowsGaps) throws IOException {
+        return openArchive(manifest.origin().dataSetId()).readChain(manifest, allowsGaps);
     }
 
     private ErasureArchive openArchive(long dataSetId) {
@@ -492,6 +491,7 @@ public final class BackupCoordinator {
         private final RestoreOptions options;
         private volatile @Nullable ContentCounts loadedCounts;
         private volatile int erasureFileCount;
+        private volatile @Nullable Long lastErasureMillis;
 
         /** Shared by verification and loading, so that a hung mount costs a restore only one timeout. */
         private final Set<String> failedNodeIds = new HashSet<>();
@@ -511,7 +511,9 @@ public final class BackupCoordinator {
         public CompletableFuture<?> verifyBackup() {
             return runOnOwnThread(() -> {
                 if (!options.skipsErasures()) {
-                    erasureFileCount = verifyErasures(manifest, options.allowsMissingErasures());
+                    ErasureChain chain = verifyErasures(manifest, options.allowsMissingErasures());
+ erasureFileCount = chain.countLaterFiles();
+ lastErasureMillis = chain.findLastMillis();
                 }
                 if (!options.startsNewDataSet() && !options.takesOver()) {
                     claims.claimDataSet(manifest.origin().dataSetId());

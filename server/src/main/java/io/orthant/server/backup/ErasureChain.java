@@ -64,6 +64,14 @@ public final class ErasureChain {
         return files;
     }
 
+    /** Returns the time of the last file that can apply, and at least that of the backup. */
+    long findLastMillis() {
+        return files.stream()
+                .filter(file -> findIncludedSequence(file, 0) == 0)
+                .mapToLong(ErasureFile::writtenAtMillis)
+                .reduce(origin.startedAtMillis(), Math::max);
+    }
+
     int countLaterFiles() {
         return (int) files.stream().filter(this::isWrittenAfterBackup).count();
     }

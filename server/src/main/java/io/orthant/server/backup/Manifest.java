@@ -186,6 +186,6 @@ public record Manifest(
                 counts.pairCount(),
                 sumCounts(files).userCount() - counts.userCount(),
                 Long.toHexString(origin.dataSetId),
-                origin.clusterId == Origin.UNKNOWN_CLUSTER ? null : Long.toHexString(origin.clusterId));
+                origin.clusterId == Origin.UNKNOWN_CLUSTER ? null : Long.toHexString(origin.clusterId), null);
     }
 }

@@ -170,6 +170,9 @@ public final class BackupCommand implements Runnable {
             System.out.println("Omitted " + Terminal.formatQuantity(summary.erasedUserCount(), "user")
                     + " erased since the backup.");
         }
+        if (summary.erasuresUntil() != null) {
+            System.out.println("The backup location has no erasure after " + summary.erasuresUntil() + "; a restore needs any later one repeated.");
+        }
     }
 
     /** The fencing token is older than any later request, so a delayed request cannot undo one. */
