@@ -2178,6 +2178,7 @@ components:
       properties:
         name: { type: string }
         created_at: { type: string, format: date-time }
+        erasures_until: { type: string, format: date-time, description: "Of a restore or a verification: the backup location has no later erasure." }
         data_set_id: { type: string, description: In hexadecimal. }
         cluster_id: { type: string, description: "That of the cluster that wrote the backup, in hexadecimal. Absent for release 0.3.0 and earlier." }
         file_count: { $ref: "#/components/schemas/Size" }

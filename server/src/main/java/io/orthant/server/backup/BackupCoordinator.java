@@ -269,7 +269,8 @@ public final class BackupCoordinator {
             ruleRestore.setRules(manifest.retentionRules());
             // A request that has only finished a committed restore has loaded nothing.
             ContentCounts counts = backup.loadedCounts;
-            BackupSummary summary = counts == null ? manifest.createSummary(name) : manifest.createSummary(name, counts);
+            BackupSummary summary =
+                    counts == null ? manifest.createSummary(name) : manifest.createSummary(name, counts);
             Long lastMillis = backup.lastErasureMillis;
             return lastMillis == null ? summary : summary.withErasuresUntil(lastMillis);
         });
@@ -277,14 +278,18 @@ public final class BackupCoordinator {
 
     /** See {@link RestoreProtocol#abandonRestore}. It needs no backup directory, and does not block. */
     public CompletableFuture<AbandonResult> abandonRestore(CommandOptions options) {
-        return restores.abandonRestore(options).thenApplyAsync(result -> {
-            finishInterruptedRules();
-            return result;
-        }, Thread::startVirtualThread);
+        return restores.abandonRestore(options)
+                .thenApplyAsync(
+                        result -> {
+                            finishInterruptedRules();
+                            return result;
+                        },
+                        Thread::startVirtualThread);
     }
 
     private void finishInterruptedRules() {
-        ruleRestore.finishInterruptedRules(() -> queries.readRestoreFences(STEP_TIMEOUT.toMillis()).join());
+        ruleRestore.finishInterruptedRules(
+                () -> queries.readRestoreFences(STEP_TIMEOUT.toMillis()).join());
     }
 
     /** See {@link RestoreProtocol#issueFencingToken}. It does not block. */
@@ -512,8 +517,8 @@ public final class BackupCoordinator {
             return runOnOwnThread(() -> {
                 if (!options.skipsErasures()) {
                     ErasureChain chain = verifyErasures(manifest, options.allowsMissingErasures());
- erasureFileCount = chain.countLaterFiles();
- lastErasureMillis = chain.findLastMillis();
+                    erasureFileCount = chain.countLaterFiles();
+                    lastErasureMillis = chain.findLastMillis();
                 }
                 if (!options.startsNewDataSet() && !options.takesOver()) {
                     claims.claimDataSet(manifest.origin().dataSetId());

@@ -24,9 +24,19 @@ public record BackupSummary(
         long pairCount,
         long erasedUserCount,
         @Nullable String dataSetId,
-        @Nullable String clusterId, @Nullable String erasuresUntil) {
+        @Nullable String clusterId,
+        @Nullable String erasuresUntil) {
     BackupSummary withErasuresUntil(long millis) {
-        return new BackupSummary(name, createdAt, fileCount, byteCount, userCount, pairCount, erasedUserCount, dataSetId, clusterId,
+        return new BackupSummary(
+                name,
+                createdAt,
+                fileCount,
+                byteCount,
+                userCount,
+                pairCount,
+                erasedUserCount,
+                dataSetId,
+                clusterId,
                 Instant.ofEpochMilli(millis).truncatedTo(ChronoUnit.SECONDS).toString());
     }
 }

@@ -186,6 +186,7 @@ public record Manifest(
                 counts.pairCount(),
                 sumCounts(files).userCount() - counts.userCount(),
                 Long.toHexString(origin.dataSetId),
-                origin.clusterId == Origin.UNKNOWN_CLUSTER ? null : Long.toHexString(origin.clusterId), null);
+                origin.clusterId == Origin.UNKNOWN_CLUSTER ? null : Long.toHexString(origin.clusterId),
+                null);
     }
 }

@@ -47,7 +47,9 @@ record RuleRestore(
     private static final String METADATA_KEY = "backup/pending-rules";
 
     void start() {
-        schedulePoll(POLL_PERIOD);
+        if (storage != null) {
+            schedulePoll(POLL_PERIOD);
+        }
     }
 
     /** Precedes the commit, and blocks. The data must be restored even without the controller, whose absence {@link #setRules} reports. */

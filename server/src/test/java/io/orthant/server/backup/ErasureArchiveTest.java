@@ -135,7 +135,9 @@ class ErasureArchiveTest {
     }
 
     @Test
-    @ExpectedToFail(reason = "nothing in the location proves the end of a chain", message = "Expecting code to raise a throwable")
+    @ExpectedToFail(
+            reason = "nothing in the location proves the end of a chain",
+            message = "Expecting code to raise a throwable")
     void refusesTheLossOfTheNewestFile() throws IOException {
         archive.startRecord(0);
         writeDeletion(CLUSTER_ID, DAY_MILLIS, 8, 1);
@@ -227,7 +229,9 @@ class ErasureArchiveTest {
 
     private Path findErasureFile() throws IOException {
         try (Stream<Path> files = Files.walk(root)) {
-            return files.filter(path -> path.toString().endsWith(".erasures")).findFirst().orElseThrow();
+            return files.filter(path -> path.toString().endsWith(".erasures"))
+                    .findFirst()
+                    .orElseThrow();
         }
     }
 

@@ -158,7 +158,8 @@ class BackupTest {
 
         try (LocalCluster target = startCluster("target", 1);
                 OrthantClient client = target.createClientBuilder().build()) {
-            BackupSummary summary = client.post("/v1/admin/restore", Map.of("name", "first", "take_over", true), BackupSummary.class);
+            BackupSummary summary =
+                    client.post("/v1/admin/restore", Map.of("name", "first", "take_over", true), BackupSummary.class);
 
             assertThat(summary.erasuresUntil()).isGreaterThanOrEqualTo(summary.createdAt());
             assertThat(client.count("a")).isEqualTo(10);

@@ -171,7 +171,8 @@ public final class BackupCommand implements Runnable {
                     + " erased since the backup.");
         }
         if (summary.erasuresUntil() != null) {
-            System.out.println("The backup location has no erasure after " + summary.erasuresUntil() + "; a restore needs any later one repeated.");
+            System.out.println("The backup location has no erasure after " + summary.erasuresUntil()
+                    + "; a restore needs any later one repeated.");
         }
     }
 
