@@ -12,7 +12,8 @@ The size of the body chose the thread. A short reference was thus expanded and p
 
 ## Fix
 
-A trial expansion, which parses nothing and stops at 8 KiB, chooses the thread. Larger ones, and those with an unknown name, run as work of their client.
+A trial expansion, which parses nothing and stops at 8 KiB, chooses the thread. Larger ones, and those with an unknown name, run as work of their client, on the workers that parse large bodies, and get 429 if they have waited for half of their timeout.
+The first attempt used the workers of counts, which a parse holds without yielding, and ran expired requests too: the other group's p90 was 2.7 s, beside a build. It is now 16 and 19 ms in two runs, with maxima of 1.3 and 2.6 s.
 Moving every expansion would have added a change of threads to each count with a definition.
 
 ## Cost

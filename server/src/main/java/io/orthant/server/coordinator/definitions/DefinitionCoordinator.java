@@ -1,5 +1,7 @@
 package io.orthant.server.coordinator.definitions;
 
+import java.util.concurrent.Executor;
+import io.orthant.server.runtime.Workers;
 import io.orthant.bitmap.IdInterval;
 import io.orthant.bitmap.expression.ExpressionException;
 import io.orthant.bitmap.expression.ExpressionExpander;
@@ -232,16 +234,19 @@ public final class DefinitionCoordinator {
         if (ExpressionExpander.isExpansionSmall(texts, MAX_INLINE_LENGTH, name -> findExpression(copy, name))) {
             return runOnCopy(texts, today, options, action, startsEarly, copy, startNanos);
         }
+        // The workers that parse large bodies, since a parse cannot yield to the counts of others.
+        Executor executor = environment.workers().getScheduler().createAccount(Workers.Priority.WRITE, options.clientId());
         return CompletableFuture.supplyAsync(
-                        () -> runOnCopy(
-                                texts,
-                                today,
-                                reader.subtractElapsed(options, startNanos),
-                                action,
-                                startsEarly,
-                                copy,
-                                environment.loop().getNanoTime()),
-                        reader.getExecutor(options))
+                        () -> {
+                            ReadOptions remaining = reader.subtractElapsed(options, startNanos);
+                            if (remaining.timeoutMillis() < options.timeoutMillis() / 2) {
+                                throw new OrthantException(
+                                        ErrorCode.OVERLOADED,
+                                        "the expansion of definitions has waited for half of timeout_ms behind other requests");
+                            }
+                            return runOnCopy(texts, today, remaining, action, startsEarly, copy, environment.loop().getNanoTime());
+                        },
+                        executor)
                 .thenCompose(Function.identity());
     }
 
