@@ -18,7 +18,7 @@ Moving every expansion would have added a change of threads to each count with a
 
 ## Cost
 
-Small expansions copy their text twice. Queries without `@` or `{` are unaffected.
+The trial took 0.5 to 1 µs for a definition of 3 tags, and 3 to 16 µs for 500, beside 2 to 3 and 134 to 175 µs for the expansion itself (three rounds on a busy machine). Queries without `@` or `{` are unaffected.
 
 ## Test
 

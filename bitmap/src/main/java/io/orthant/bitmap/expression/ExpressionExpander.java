@@ -208,7 +208,12 @@ public final class ExpressionExpander {
         }
         openNames.add(name);
         try {
-            appendExpansion(expression, output.append('('), new ArrayList<>());
+            output.append('(');
+            if (mayNeedExpansion(expression)) {
+                appendExpansion(expression, output, new ArrayList<>());
+            } else {
+                output.append(expression);
+            }
         } catch (ExpressionException e) {
             throw new ExpressionException(e.getProblem(), text, start, e.isLimitExceeded());
         }

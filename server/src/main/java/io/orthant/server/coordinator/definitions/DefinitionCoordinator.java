@@ -1,7 +1,5 @@
 package io.orthant.server.coordinator.definitions;
 
-import java.util.concurrent.Executor;
-import io.orthant.server.runtime.Workers;
 import io.orthant.bitmap.IdInterval;
 import io.orthant.bitmap.expression.ExpressionException;
 import io.orthant.bitmap.expression.ExpressionExpander;
@@ -20,6 +18,7 @@ import io.orthant.server.replica.definitions.CatalogUpdate;
 import io.orthant.server.replica.definitions.StoredDefinition;
 import io.orthant.server.replica.range.LocalReplicas;
 import io.orthant.server.runtime.Environment;
+import io.orthant.server.runtime.Workers;
 import java.time.Duration;
 import java.time.LocalDate;
 import java.time.ZoneId;
@@ -28,6 +27,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiFunction;
 import java.util.function.Function;
@@ -235,7 +235,8 @@ public final class DefinitionCoordinator {
             return runOnCopy(texts, today, options, action, startsEarly, copy, startNanos);
         }
         // The workers that parse large bodies, since a parse cannot yield to the counts of others.
-        Executor executor = environment.workers().getScheduler().createAccount(Workers.Priority.WRITE, options.clientId());
+        Executor executor =
+                environment.workers().getScheduler().createAccount(Workers.Priority.WRITE, options.clientId());
         return CompletableFuture.supplyAsync(
                         () -> {
                             ReadOptions remaining = reader.subtractElapsed(options, startNanos);
@@ -244,7 +245,14 @@ public final class DefinitionCoordinator {
                                         ErrorCode.OVERLOADED,
                                         "the expansion of definitions has waited for half of timeout_ms behind other requests");
                             }
-                            return runOnCopy(texts, today, remaining, action, startsEarly, copy, environment.loop().getNanoTime());
+                            return runOnCopy(
+                                    texts,
+                                    today,
+                                    remaining,
+                                    action,
+                                    startsEarly,
+                                    copy,
+                                    environment.loop().getNanoTime());
                         },
                         executor)
                 .thenCompose(Function.identity());
