@@ -15,6 +15,7 @@ Each entry states a problem, the options that were tried with their figures, and
 - [size-of-the-redesigns](size-of-the-redesigns.md): The lines of identity, recovery and Kafka offsets, and why they grew
 - [forced-recovery](forced-recovery.md): `orthant recover` founds a new cluster
 - [stopping-a-node](stopping-a-node.md): Handing over leaderships at SIGTERM
+- [anchor-handover](anchor-handover.md): An orderly stop hands over its anchor instead of demoting a voter
 - [degraded-machines](degraded-machines.md): Slow nodes and full disks
 - [extensible-messages](extensible-messages.md): Messages that two releases can exchange
 - [feature-version](feature-version.md): Turning on new behavior after a rolling upgrade
@@ -27,6 +28,7 @@ Each entry states a problem, the options that were tried with their figures, and
 - [cells](cells.md): Keeping a range's replicas in one subset of the nodes
 - [evaluator-choice](evaluator-choice.md): Which replica evaluates a count
 - [hedging](hedging.md): When a late request is repeated on another replica
+- [lost-range-verdicts](lost-range-verdicts.md): Requests share the verdict on a lost range
 - [fault-latency](fault-latency.md): Count latency during faults, splits and moves
 - [zone-loss](zone-loss.md): Counts through the loss of a zone
 - [bursts](bursts.md): 300 counts at once
@@ -47,6 +49,7 @@ Each entry states a problem, the options that were tried with their figures, and
 - [stored-sets](stored-sets.md): Stored unions and thresholds
 - [stored-columns](stored-columns.md): Stored columns of attributes
 - [change-logs](change-logs.md): Repeated counts that probe fewer tags
+- [failed-evaluations](failed-evaluations.md): An exception in a read fails its request, not the node
 - Superseded: [evaluator](evaluator.md), [resident-evaluator](resident-evaluator.md)
 
 ## Storage
@@ -58,6 +61,8 @@ Each entry states a problem, the options that were tried with their figures, and
 - [verified-reads](verified-reads.md): Checksums on every read, and the bytes that a replica writes
 - [edit-stream](edit-stream.md): The recent edits that stored results catch up from
 - [assign-index](assign-index.md): Finding a user's current tag of a prefix
+- [cold-edits](cold-edits.md): Editing evicted tags within the memory budget
+- [catalog-chunks](catalog-chunks.md): One copy of the definitions per node
 - Superseded: [storage-format](storage-format.md), [delta](delta.md), [tag-cache](tag-cache.md)
 
 ## Updates
@@ -71,6 +76,7 @@ Each entry states a problem, the options that were tried with their figures, and
 - [producer-limit](producer-limit.md): What happens when a range remembers too many producers
 - [staged-commit](staged-commit.md): Atomic saves, replaces and drops
 - [staged-commit-model](staged-commit-model.md): A model check of that protocol
+- [deferred-saves](deferred-saves.md): Evaluating a long save outside the apply path
 - [tag-intervals](tag-intervals.md): Operations on many tags at a fixed cost
 
 ## Overload and memory
@@ -103,6 +109,7 @@ Each entry states a problem, the options that were tried with their figures, and
 - [parquet-and-attribute-tables](parquet-and-attribute-tables.md): Parquet, and tables with one row per user
 - [profiles-and-events](profiles-and-events.md): Values, changed rows and sums from tables
 - [replace-prefix](replace-prefix.md): The nightly refresh of many tags
+- [increment-records](increment-records.md): How ranges record an import of increments
 - [replace-shrinkage](replace-shrinkage.md): Refusing a replace that loses most members
 - [random-order-imports](random-order-imports.md): Loading dense IDs in random order
 - [load-costs](load-costs.md): Where a load spends its CPU time
@@ -125,6 +132,7 @@ Each entry states a problem, the options that were tried with their figures, and
 - [suppression](suppression.md): Keeping a deleted user out
 - [erasure-counts](erasure-counts.md): Reporting what a deletion has found
 - [erasure-across-restores](erasure-across-restores.md): A restore omits the users who were erased since
+- [data-set-owner](data-set-owner.md): Which cluster owns the backups and erasures of a data set
 - [backup](backup.md): Backups as logical files, one per range
 - [backup-size](backup-size.md): Smaller backup files, and object storage
 - [restore-fence](restore-fence.md): No client sees a partial restore
