@@ -52,6 +52,6 @@ Everything else is one integer between literal text, and is refused if another n
 | Is a common numbered suffix always literal? | Only after a colon or a whole day, and not after a year | Always: `S01E01 TO S03E01`, `year=2027/month=1/day=9` and `1,000,000 TO 2,000,000` were right in 0.4.0, and would silently have shrunk |
 | `age:18-24 TO age:35-44` differs in two numbers | A bucket is a field if its four ends ascend | Refusing it breaks the commonest attribute |
 | `Q1-2026 TO Q4-2026` has one literal reading | Refused, as the manual promised | Accepting it would work until the first window across a year |
-| `2027-01-01-00 TO 2027-01-08-00` | Refused: an hour or a store | With a colon it is literal, since colons separate the parts of names |
+| A number after a day, as in `2027-01-01_12` | Refused: an hour or a store. After a colon it is literal, unless it is 0 | I first refused only a separator and two digits. That was a list of spellings again: a tester's `/hour=00`, `_0000` and `_h00` silently gave 8 hours for 169 |
 
 Still misread, since no structure tells them apart: a month after a year and `_` against a store's number (`2025_12`), and a year of two digits after one number (`Q2-26 TO Q2-27`).

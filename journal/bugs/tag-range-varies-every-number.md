@@ -22,3 +22,12 @@ Found by two independent testers (models), areas `evaluation` and `daily-use`.
 
 **Tests.** `TagRangeTest`, of which 42 cases failed before, with generated names of 19 date formats against "the periods between, of this one series". `TagStagerTest.saveBeforeTheSecondFeatureVersionSelectsAsRelease040`, and three cases of `QueryResultsTest`.
 My first gate threw on the event loop and halted the node; the test of the upgrade found that. The five scripts hold.
+
+**What a tester of the fix found** (an independent tester, a model, area `streams`):
+
+| Find | Outcome |
+|---|---|
+| Windows of hours in other spellings, right in 0.4.0, shrank to one hour a day | Refused now; cases in `TagRangeTest` |
+| `age:18:1 TO age:24:1` was read as a time | Minutes need two digits, and unusual equal ones are refused |
+| A range that only an old entry node accepts made new replicas fail the whole frame | They read it as 0.4.0 does; `CompiledJobTest` |
+| During the upgrade, old and new replicas each use their own meaning of a range such as `DAY:store12`, so a count lies between the old wrong answer and the right one | Open until the last node is upgraded. A fix must put the meaning into every request that carries an expression: jobs, pages of breakdowns and blocks of exports |

@@ -63,6 +63,15 @@ public final class ExpressionParser {
         return new ExpressionParser(text, null).parseExpression();
     }
 
+    /** Parses an expression that another node has validated. One of release 0.4.0 accepts tag ranges that {@link #parse} refuses. */
+    public static Expression parseReceived(String text) {
+        try {
+            return parse(text);
+        } catch (ExpressionException e) {
+            return parseFormat4(text);
+        }
+    }
+
     /** Parses a tag or a {@code SUM(...)}, and throws like {@link #parse}. */
     public static Quantity parseQuantity(String text) {
         ExpressionParser parser = new ExpressionParser(text, null);

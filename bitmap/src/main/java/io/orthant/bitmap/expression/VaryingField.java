@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 record VaryingField(String prefix, Kind kind, String first, String last, String suffix) {
     private static final String YEAR = "(?:19|20)[0-9]{2}";
     private static final String ONE_OR_TWO_DIGITS = "[0-9]{1,2}";
-    private static final String MINUTES = "(?::[0-5]?[0-9]){1,2}(?:\\.[0-9]++)?";
+    private static final String MINUTES = "(?::[0-5][0-9]){1,2}(?:\\.[0-9]++)?";
 
     /** In the order in which they are tried. */
     enum Kind {
@@ -34,7 +34,7 @@ record VaryingField(String prefix, Kind kind, String first, String last, String 
         PERIOD("[0-9]{4}(?:[-/_ ]|[-/._ ]?(?i:[QWMH年]))[0-9]{1,3}"),
         TIME("(?:[01]?[0-9]|2[0-4])" + MINUTES),
         /** A bucket of numbers, such as {@code 18-24} or {@code 25k-50k}. */
-        INTERVAL("[0-9]++(\\p{L}*+) ?[-–_] ?[0-9]++(?=\\1)"),
+        INTERVAL("[0-9]++(\\p{L}*+) ?(?:[-–_]|to) ?\\p{Sc}?[0-9]++(?=\\1)"),
         INTEGER("[0-9]++"),
         /** The rest of two names whose numbers are the same. */
         WORD("[^0-9:=/_]*+");
@@ -63,7 +63,14 @@ record VaryingField(String prefix, Kind kind, String first, String last, String 
 
     private static final Pattern DOTTED_DAY = Pattern.compile("[0-9]{1,2}\\.[0-9]{1,2}\\." + YEAR);
     private static final Pattern NUMBER_IN_SAME_PART = Pattern.compile("[^0-9:]*+[0-9]");
-    private static final Pattern HOUR = Pattern.compile("[-/._ ](?:[01][0-9]|2[0-4])(?![0-9])");
+    private static final Pattern ZONE_OFFSET = Pattern.compile("[-+][0-9]{2}(?::?[0-9]{2})?(?![0-9])");
+
+    /** A series is rarely numbered 0, but a window of hours usually starts there. */
+    private static final Pattern FIRST_NUMBER_ZERO = Pattern.compile("[^0-9]*+0++(?![0-9])");
+
+    /** Windows of times start and end at these minutes. Other equal ones can be a fixed number. */
+    private static final Pattern USUAL_MINUTES = Pattern.compile("(?::(?:00|15|30|45|59))++");
+
     private static final Pattern BEFORE_FRACTION = Pattern.compile("[0-9][.,]$");
     private static final Pattern FRACTION = Pattern.compile("[.,][0-9]++");
 
@@ -166,7 +173,9 @@ record VaryingField(String prefix, Kind kind, String first, String last, String 
                         .results()
                         .map(number -> new BigInteger(number.group()))
                         .toList();
-                yield ends.equals(ends.stream().sorted().toList());
+                yield ends.equals(ends.stream().sorted().toList())
+                        && !ends.get(0).equals(ends.get(2))
+                        && !ends.get(1).equals(ends.get(3));
             }
             case DAY, VERSION, INTEGER, WORD -> true;
         };
@@ -182,6 +191,10 @@ record VaryingField(String prefix, Kind kind, String first, String last, String 
                         || FRACTION.matcher(suffix).lookingAt())) {
             throw createFractionError();
         }
+        if (kind == Kind.TIME && hasUnusualEqualMinutes()) {
+            throw new IllegalArgumentException(
+                    "can vary in a time of day, or in one number before a fixed one; list the tags");
+        }
         String advice =
                 "; write one range for each value of the later number, or end the bounds before it to take all its"
                         + " values; dates need the year first, as in 2027-01-31T17";
@@ -195,6 +208,12 @@ record VaryingField(String prefix, Kind kind, String first, String last, String 
                     + " further part of " + TagNames.describe(first) + "; list the tags, or end the bounds before that"
                     + " number to take all its values; dates need the year first, as in 2027-01-31T17");
         }
+    }
+
+    private boolean hasUnusualEqualMinutes() {
+        String minutes = first.substring(first.indexOf(':'));
+        return minutes.equals(last.substring(last.indexOf(':')))
+                && !USUAL_MINUTES.matcher(minutes).matches();
     }
 
     private boolean hasYearLast() {
@@ -217,7 +236,12 @@ record VaryingField(String prefix, Kind kind, String first, String last, String 
     /** A colon ends a part of a name, unless the parts spell a date out, as in {@code year:2027:month:1:day:31}. */
     private boolean mayContinueInSuffix() {
         if (kind == Kind.DAY) {
-            return !hasTime() && HOUR.matcher(suffix).lookingAt();
+            boolean hasZone = hasTime()
+                    && first.indexOf(':') >= 0
+                    && ZONE_OFFSET.matcher(suffix).lookingAt();
+            return !hasZone
+                    && (NUMBER_IN_SAME_PART.matcher(suffix).lookingAt()
+                            || FIRST_NUMBER_ZERO.matcher(suffix).lookingAt());
         }
         return NUMBER_IN_SAME_PART.matcher(suffix).lookingAt()
                 || (kind == Kind.INTEGER

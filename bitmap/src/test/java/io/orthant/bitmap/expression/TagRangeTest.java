@@ -26,7 +26,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 /** Which tags a tag range selects, and which bounds are refused. */
 class TagRangeTest {
     @ParameterizedTest
-    @CsvSource(delimiter = '|', textBlock = """
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
             age:8 TO age:34                           | age:08 age:9 age:34                         | age:7 age:35 age:340 age:x ages:20
             age:25 TO age:99                          | age:65+                                     | age:18
             spend:0 TO spend:200                      | spend:0.5 spend:199.99 spend:200 spend:200.00 | spend:200.05 spend:200,5 spend:-250.00 spend:2000
@@ -54,6 +54,9 @@ class TagRangeTest {
             d:2027-01-01 TO d:2027-01-08              | d:2027-01-08.17                             | d:2027-01-09.17
             d:2026.12.10 TO d:2027.01.08              | d:2026.12.31 d:2027.01.08                   | d:2027 d:2027.01
             q:2026-Q2 TO q:2027-Q2                    | q:2026-Q4 q:2027-Q1                         | q:2026-Q1 q:2027-Q3
+            age:18:1 TO age:24:1                      | age:20:1                                    | age:20:2
+            '$25k-$50k' TO '$75k-$100k'               | $25k-$50k $50k-$75k $75k-$100k              | $0k-$25k
+            't:2027-01-01T00:00+01:00' TO 't:2027-01-03T00:00+01:00' | t:2027-01-02T12:00+01:00     | t:2027-01-03T12:00+01:00
             h:09:30 TO h:17:30                        | h:09:45 h:12:00                             | h:09:15 h:17:45
             store:12:10 TO store:12:50                | store:12:10.5                               | store:12:50.5 store:012:20
             grade:A TO grade:C                        | grade:A grade:B+ grade:C                    | grade:D grade:CC
@@ -100,6 +103,11 @@ class TagRangeTest {
             b:2027-01-01:store1 TO b:2027-01-31:store5        | more than one number
             h:2027-01-01-00 TO h:2027-01-08-00                | can be fixed, or a further part
             year:2027:month:1:day:9 TO year:2027:month:3:day:9 | can be fixed, or a further part
+            'dt=2027-01-01/hour=00' TO 'dt=2027-01-08/hour=00' | can be fixed, or a further part
+            h:2027-01-01_1200 TO h:2027-01-08_1200            | can be fixed, or a further part
+            h:2027-01-01T00h00 TO h:2027-01-08T00h00          | can be fixed, or a further part
+            h:2027-01-01:00 TO h:2027-01-08:00                | can be fixed, or a further part
+            store:1:12 TO store:20:12                         | time of day
             S01E01 TO S03E01                                  | can be fixed, or a further part
             's:1,000,000' TO 's:2,000,000'                    | fraction
             age:34 TO age:25                                  | first bound above its last

@@ -164,7 +164,9 @@ final class CompiledJob {
     }
 
     private List<Expression> parseExpressions() {
-        return job.getExpressions().stream().map(ExpressionParser::parse).toList();
+        return job.getExpressions().stream()
+                .map(ExpressionParser::parseReceived)
+                .toList();
     }
 
     private Terms listTerms(List<Expression> expressions, Map<String, TagKey> keysByName) {

@@ -53,7 +53,7 @@ abstract class EvaluationTask implements Scheduler.Task {
     /** Compiles a validated expression, whose plan stays charged until the attempt ends. */
     final Plan compilePlan(String expression) {
         memory.reserveBytes(CompiledJob.estimateBytes(expression));
-        return Plan.compile(ExpressionParser.parse(expression));
+        return Plan.compile(ExpressionParser.parseReceived(expression));
     }
 
     /** Returns whether the request is cancelled or past its deadline. */

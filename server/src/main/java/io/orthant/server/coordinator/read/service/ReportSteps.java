@@ -78,7 +78,7 @@ record ReportSteps(EvaluationTask task, List<Plan> plans, RangeVersion version, 
 
     private static Quantity parseQuantity(Computation computation) {
         return ((Expression.Comparison)
-                        ExpressionParser.parse(computation.expressions().getLast()))
+                        ExpressionParser.parseReceived(computation.expressions().getLast()))
                 .quantity();
     }
 }
