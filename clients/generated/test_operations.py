@@ -300,12 +300,15 @@ def test_monitoring(client, id_type):
 def test_backups(client, large_cluster, id_type):
     backup = client.create_backup(api.CreateBackupRequest(name=id_type))
     assert backup.user_count == count_users(client, "ALL")
-    assert client.verify_backup(api.VerifyBackupRequest(name=id_type)) == backup
+    verified = client.verify_backup(api.VerifyBackupRequest(name=id_type))
+    assert verified.erasures_until is not None
+    assert verified.model_copy(update={"erasures_until": None}).to_dict() == backup.to_dict()
     assert backup in client.list_backups(api.CommonFields()).backups
     client.set_backup_schedule(api.SetBackupScheduleRequest())
     assert client.list_backups(api.CommonFields()).schedule is None
     token = large_cluster.restore_backup(api.RestoreBackupRequest(name=id_type, prepare=True)).fencing_token
-    restored = large_cluster.restore_backup(api.RestoreBackupRequest(name=id_type, fencing_token=token))
+    request = api.RestoreBackupRequest(name=id_type, fencing_token=token, new_data_set=True)
+    restored = large_cluster.restore_backup(request)
     assert restored.user_count == backup.user_count
     assert large_cluster.abandon_restore(api.FencedFields()).outcome == "no_restore"
     assert count_users(large_cluster, "set:b") == 2
