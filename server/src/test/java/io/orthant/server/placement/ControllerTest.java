@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.orthant.bitmap.IdInterval;
 import io.orthant.bitmap.names.TagDictionary;
+import io.orthant.server.ExpectedToFail;
 import io.orthant.server.placement.cluster.ClusterAdmin;
 import io.orthant.server.placement.cluster.NodeInfo;
 import io.orthant.server.placement.cluster.NodeState;
@@ -420,5 +421,18 @@ class ControllerTest {
 
         assertThatThrownBy(() -> cluster.await(cluster.getAdmin("n0").move(0, "n0", "n1", TIMEOUT)))
                 .hasMessageContaining("only one replica");
+    }
+
+    @Test
+    @ExpectedToFail(reason = "a manual move does not check zones", message = "Expecting code to raise a throwable")
+    void manualMoveIntoTheZoneOfAnotherReplicaIsRefused() {
+        PlacementCluster cluster = foundWithRanges(1, 6, 3, 1);
+        cluster.runFor(30);
+        List<String> voterIds = List.copyOf(cluster.listRanges().getFirst().getVoterNodeIds());
+        String targetId = "n" + (Integer.parseInt(voterIds.getLast().substring(1)) + 3) % 6;
+        assertThat(cluster.getZone(targetId)).isEqualTo(cluster.getZone(voterIds.getLast()));
+
+        assertThatThrownBy(() -> cluster.await(cluster.getAdmin().move(0, voterIds.getFirst(), targetId, TIMEOUT)))
+                .hasMessageContaining("zone");
     }
 }

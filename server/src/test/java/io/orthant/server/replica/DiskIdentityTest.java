@@ -3,6 +3,7 @@ package io.orthant.server.replica;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.orthant.raft.Identity;
+import io.orthant.server.ExpectedToFail;
 import io.orthant.server.runtime.AnchorStore.Position;
 import io.orthant.server.simulated.SimulatedDisk;
 import java.time.Duration;
@@ -150,17 +151,41 @@ class DiskIdentityTest extends ReplicaHostFixture {
     @Test
     void crashLoopWithoutPeersIsNotTakenForARollback() {
         simulation.getNetwork().isolateNode("n2");
-        for (int restartIndex = 0; restartIndex < 1100; restartIndex++) {
-            killNode("n2");
-            startNode("n2");
-            simulation.runFor(Duration.ofMillis(200));
-        }
+        restartRepeatedly();
         assertThat(hosts.get("n2").getStore().getDiskIdentity().getRuns()).hasSize(1024);
 
         simulation.getNetwork().healLinks();
         simulation.runFor(Duration.ofSeconds(3));
 
         assertThat(getIdentity()).isEqualTo(original);
+    }
+
+    @Test
+    @ExpectedToFail(reason = "a disk lists only its last 1,024 runs", message = "not to be equal to")
+    void witnessRevealsARollbackAfterACrashLoop() {
+        SimulatedDisk.Image oldDisk = getDisk("n2").copyImage();
+        Map<Long, Position> oldAnchors = machines.get("n2").copyAnchors();
+        addUsers(0, 5);
+        simulation.runFor(Duration.ofSeconds(2));
+        simulation.getNetwork().isolateNode("n2");
+        killNode("n2");
+        getDisk("n2").restoreImage(oldDisk);
+        machines.get("n2").restoreAnchors(oldAnchors);
+        startNode("n2");
+        restartRepeatedly();
+
+        simulation.getNetwork().healLinks();
+        simulation.runFor(Duration.ofSeconds(3));
+
+        assertThat(getIdentity().storeId()).isNotEqualTo(original.storeId());
+    }
+
+    private void restartRepeatedly() {
+        for (int restartIndex = 0; restartIndex < 1100; restartIndex++) {
+            killNode("n2");
+            startNode("n2");
+            simulation.runFor(Duration.ofMillis(200));
+        }
     }
 
     private void restartIsolated(SimulatedDisk.Image disk) {

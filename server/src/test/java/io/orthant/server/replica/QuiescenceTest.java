@@ -3,10 +3,12 @@ package io.orthant.server.replica;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.orthant.raft.RaftMessage;
+import io.orthant.server.ExpectedToFail;
 import io.orthant.server.replica.group.Replica;
 import io.orthant.server.replica.protocol.ReplicaMessages.RaftFrame;
 import io.orthant.server.replica.range.RangeDescriptor;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -84,6 +86,22 @@ class QuiescenceTest extends ReplicaHostFixture {
         simulation.runFor(Duration.ofSeconds(5));
 
         assertThat(getReplica("n2").getRaft().getTerm()).isEqualTo(term);
+    }
+
+    @Test
+    @ExpectedToFail(reason = "the election timeout does not grow", message = "leaders beside the slow link")
+    void twoVotersKeepALeaderWhenTheirRoundTripGrows() {
+        changeMembers(0, "n1", "n2");
+        simulation.runFor(Duration.ofSeconds(3));
+
+        simulation
+                .getNetwork()
+                .setInterceptor((_, _, _) -> Duration.ofMillis(750).toNanos());
+        simulation.runFor(Duration.ofSeconds(60));
+
+        assertThat(List.of(getReplica("n1"), getReplica("n2")))
+                .as("leaders beside the slow link")
+                .anyMatch(Replica::isLeader);
     }
 
     private void assertThatNewLeaderIsElected() {

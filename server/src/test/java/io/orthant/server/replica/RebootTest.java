@@ -100,10 +100,21 @@ class RebootTest extends ReplicaHostFixture {
 
     @Test
     void snapshotDoesNotOverwriteTheLastCopyOfAcknowledgedWrites() {
+        // The elections nearly fill the term history.
+        assertLastCopySurvivesElections(60);
+    }
+
+    @Test
+    @ExpectedToFail(reason = "the term history has 64 entries", message = "expected: 20.*but was")
+    void snapshotDoesNotOverwriteTheLastCopyAfterManyElections() {
+        assertLastCopySurvivesElections(70);
+    }
+
+    private void assertLastCopySurvivesElections(int electionCount) {
         continueFromUnnoticedRollback();
-        // These writes trim the leader's log, and the elections nearly fill the term history.
+        // These writes trim the leader's log.
         addUsers(0, 3000);
-        for (int electionIndex = 0; electionIndex < 60; electionIndex++) {
+        for (int electionIndex = 0; electionIndex < electionCount; electionIndex++) {
             String successorNodeId = hosts.get("n2").findReplica(0).isLeader() ? "n3" : "n2";
             List.of("n2", "n3")
                     .forEach(nodeId -> hosts.get(nodeId).findReplica(0).transferLeadership(successorNodeId));

@@ -8,6 +8,7 @@ import io.orthant.bitmap.ids.IdSet;
 import io.orthant.bitmap.ids.UpdateBatch;
 import io.orthant.bitmap.names.TagDictionary;
 import io.orthant.raft.RaftMessage;
+import io.orthant.server.ExpectedToFail;
 import io.orthant.server.replica.group.Replica;
 import io.orthant.server.replica.limits.MemoryBudget;
 import io.orthant.server.replica.range.Operation;
@@ -419,5 +420,19 @@ class ReplicaHostTest extends ReplicaHostFixture {
         MemoryBudget memory = new MemoryBudget(new MemoryPools(64L << 30), new TagDictionary());
         memory.setUsedBytes((1 << 30) + 1);
         assertThat(memory.tryReserve(1)).isFalse();
+    }
+
+    @Test
+    @ExpectedToFail(reason = "only an operator deletes quarantined files", message = "quarantine-wal-")
+    void quarantinedUserIdsLeaveTheDiskAfterTheRebuild() {
+        addUsers(0, 10);
+        killNode("n3");
+        editNewestLogFile("n3", content -> new byte[content.length]);
+        startNode("n3");
+        awaitCount(0, 10, "n1", "n2", "n3");
+
+        simulation.runFor(Duration.ofHours(1));
+
+        assertThat(machines.get("n3").getDisk().listFiles()).noneMatch(name -> name.startsWith("quarantine-"));
     }
 }

@@ -8,6 +8,7 @@ import io.orthant.cli.cluster.LocalClusterOptions;
 import io.orthant.client.OrthantClient;
 import io.orthant.client.api.QueryOptions;
 import io.orthant.client.api.Update;
+import io.orthant.server.ExpectedToFail;
 import java.io.DataOutputStream;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -138,6 +139,28 @@ class InputFilesTest {
 
         shell.runOrthant("import", extract, "--tag", "optout", "--replace", "--allow-empty");
         assertThat(listUsers("optout")).isEmpty();
+    }
+
+    @Test
+    @ExpectedToFail(reason = "a row count is a valid list of IDs", message = "not to contain.*\\[2L\\]")
+    void markerFileAddsNoUser() throws IOException {
+        writeFile("marked/users.txt", "7000\n7001\n");
+        writeFile("marked/users.done", "2\n");
+        client.update(List.of(Update.add("marked", 7000)));
+
+        shell.tryOrthant("import", directory.resolve("marked"), "--tag", "marked");
+
+        assertThat(listUsers("marked")).doesNotContain(2);
+    }
+
+    @Test
+    @ExpectedToFail(reason = "a pipe does not carry its writer's exit status", message = "could not find.*8004")
+    void replaceFromAFailedPipeChangesNothing() throws IOException {
+        client.update(List.of(Update.add("piped", 8001, 8002, 8003, 8004)));
+
+        shell.runScript("{ seq 8001 8003; exit 1; } | \"$ORTHANT\" import - --tag piped --replace || true");
+
+        assertThat(listUsers("piped")).containsExactly(8001, 8002, 8003, 8004);
     }
 
     private static Path writeFile(String name, String text) throws IOException {

@@ -12,6 +12,7 @@ import io.orthant.bitmap.expression.TagSet;
 import io.orthant.bitmap.ids.IdSet;
 import io.orthant.client.api.IdType;
 import io.orthant.raft.RaftMessage;
+import io.orthant.server.ExpectedToFail;
 import io.orthant.server.backup.AbandonResult;
 import io.orthant.server.backup.RestoreProtocol;
 import io.orthant.server.coordinator.read.context.ReadOptions;
@@ -611,6 +612,21 @@ class DataLossScenarioTest {
         assertThat(listUsers("t:active")).containsExactly(1);
         scenario.runForMillis(300_000);
         assertThat(listUsers("t:active")).isEmpty();
+    }
+
+    @Test
+    @ExpectedToFail(
+            reason = "only the recovery's plan lists the tag as incomplete",
+            message = "Expecting code to raise a throwable")
+    void tagOfAPartlyLostSaveIsRefused() {
+        splitAndMoveRightHalf();
+        addUsers("source", 1, RIGHT_ID);
+        operator.killNodes("n6");
+        scenario.runForMillis(2000);
+        saveTag("lost", "source");
+        recoverFromLostDisks("n4", "n5");
+
+        assertThatThrownBy(() -> listUsers("lost")).hasMessageContaining("tag_incomplete");
     }
 
     /** Replaces the scenario by one that starts empty. */

@@ -5,8 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.orthant.bitmap.ids.IdSet;
 import io.orthant.bitmap.ids.UpdateBatch;
 import io.orthant.client.api.IdType;
+import io.orthant.server.ExpectedToFail;
 import java.util.SplittableRandom;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -36,17 +38,34 @@ class ErasureRestoreTest {
         ErasureRun run = new ErasureRun(1, IdType.INTEGER);
         ErasureRun.Backup earlier = run.createBackup();
         run.setLocationDown(isLocationDown);
-        SplittableRandom random = new SplittableRandom(1);
 
-        for (int index = 0; index < 3; index++) {
-            IdSet userIds =
-                    IdSet.of(random.longs(250_000, 1L << 40, Long.MAX_VALUE).toArray());
-            run.awaitResult(run.sendErasure(UpdateBatch.Kind.DELETE_USERS, userIds));
-        }
+        deleteManyUsers(run);
         ErasureRun.Backup later = run.createBackup();
         run.awaitShipping();
 
         assertThat(run.hasGap(earlier)).isEqualTo(isLocationDown);
         assertThat(run.hasGap(later)).isFalse();
+    }
+
+    @Test
+    @ExpectedToFail(reason = "a range keeps 2 MiB of unwritten erasures", message = "gap after the outage")
+    void massDeletionOutlastsAnOutageOfTheLocation() {
+        ErasureRun run = new ErasureRun(1, IdType.INTEGER);
+        ErasureRun.Backup backup = run.createBackup();
+        run.setLocationDown(true);
+
+        deleteManyUsers(run);
+        run.awaitShipping();
+
+        assertThat(run.hasGap(backup)).as("gap after the outage").isFalse();
+    }
+
+    private static void deleteManyUsers(ErasureRun run) {
+        SplittableRandom random = new SplittableRandom(1);
+        for (int index = 0; index < 3; index++) {
+            IdSet userIds =
+                    IdSet.of(random.longs(250_000, 1L << 40, Long.MAX_VALUE).toArray());
+            run.awaitResult(run.sendErasure(UpdateBatch.Kind.DELETE_USERS, userIds));
+        }
     }
 }

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.orthant.bitmap.IdInterval;
 import io.orthant.client.ErrorCode;
 import io.orthant.client.OrthantException;
+import io.orthant.server.ExpectedToFail;
 import io.orthant.server.coordinator.read.context.ReadOptions;
 import io.orthant.server.coordinator.write.protocol.TagScope;
 import io.orthant.server.node.NodeCore;
@@ -231,22 +232,7 @@ class TokenScenarioTest {
 
     @Test
     void cutOffMajorityOfARangeIsPendingAndRefusesOnceItHearsAnything() {
-        for (SimulatedNode node : minority) {
-            if (node.findReplica(0) == null) {
-                String sourceNodeId = cluster.collectDescriptors().get(0L).configuration().getVoters().stream()
-                        .filter(member -> !minority.contains(cluster.getNode(member.nodeId())))
-                        .findFirst()
-                        .orElseThrow()
-                        .nodeId();
-                callNode(controller, core -> core.getAdmin().move(0, sourceNodeId, node.getNodeId(), TIMEOUT));
-            }
-        }
-        List<String> minorityIds =
-                minority.stream().map(SimulatedNode::getNodeId).toList();
-        simulation
-                .getNetwork()
-                .setInterceptor((sender, receiver, _) ->
-                        minorityIds.contains(sender) == minorityIds.contains(receiver) ? 0 : Interceptor.DROP);
+        List<String> minorityIds = cutOffMinorityWithARange();
         assertThat(revokeToken(NAME)).isEqualTo(minorityIds);
         simulation.runFor(Duration.ofSeconds(40));
         assertThat(revokeToken(NAME)).isEqualTo(minorityIds);
@@ -421,6 +407,16 @@ class TokenScenarioTest {
         checkIsPendingOrRefusesToken(growth, joiner, pendingNodeIds);
     }
 
+    @Test
+    @ExpectedToFail(reason = "a node's copy of the tokens has no maximum age", message = "accepts the revoked token")
+    void nodesThatAreCutOffTogetherRefuseARevokedToken() {
+        cutOffMinorityWithARange();
+        revokeToken(NAME);
+        simulation.runFor(Duration.ofMinutes(5));
+
+        assertThat(isAccepted(target, TOKEN)).as("accepts the revoked token").isFalse();
+    }
+
     /** Three of four nodes run, and know the token. */
     private static SimulatedCluster createGrowingCluster() {
         SimulatedCluster growing =
@@ -465,6 +461,27 @@ class TokenScenarioTest {
 
     private void putMetadata(String key, String value) {
         callNode(controller, core -> core.getAdmin().updateMetadata(key, () -> value, TIMEOUT));
+    }
+
+    /** Gives {@code minority} a majority of range 0, cuts it off, and returns its node IDs. */
+    private List<String> cutOffMinorityWithARange() {
+        for (SimulatedNode node : minority) {
+            if (node.findReplica(0) == null) {
+                String sourceNodeId = cluster.collectDescriptors().get(0L).configuration().getVoters().stream()
+                        .filter(member -> !minority.contains(cluster.getNode(member.nodeId())))
+                        .findFirst()
+                        .orElseThrow()
+                        .nodeId();
+                callNode(controller, core -> core.getAdmin().move(0, sourceNodeId, node.getNodeId(), TIMEOUT));
+            }
+        }
+        List<String> minorityIds =
+                minority.stream().map(SimulatedNode::getNodeId).toList();
+        simulation
+                .getNetwork()
+                .setInterceptor((sender, receiver, _) ->
+                        minorityIds.contains(sender) == minorityIds.contains(receiver) ? 0 : Interceptor.DROP);
+        return minorityIds;
     }
 
     private boolean isAccepted(SimulatedNode node, String token) {

@@ -19,6 +19,7 @@ import io.orthant.client.api.TagSelection;
 import io.orthant.client.api.TagsResponse;
 import io.orthant.client.api.UserResponse;
 import io.orthant.client.api.UsersResponse;
+import io.orthant.server.ExpectedToFail;
 import io.orthant.server.coordinator.read.context.ReadOptions;
 import io.orthant.server.coordinator.read.export.ExportPlan;
 import io.orthant.server.coordinator.read.export.ExportStream;
@@ -612,6 +613,34 @@ class QueryResultsTest {
                 .isEqualTo(new CountResponse(1, null, null, List.of("v.f1.2026-12-30"), null));
         assertThat(simulation.awaitResult(queries.count(newYear, EVERYWHERE)))
                 .isEqualTo(new CountResponse(1, null, null, List.of("v.f1.2027-01-01"), null));
+    }
+
+    @Test
+    @ExpectedToFail(reason = "a range of over 1,100 days is not checked", message = "actual not to be null")
+    void windowOfFourYearsListsItsMissingDays() {
+        addUsers("d:2027-01-01", 1);
+
+        assertThat(simulation
+                        .awaitResult(queries.count("ANY(d:2023-01-01 TO d:2027-01-01)", EVERYWHERE))
+                        .missingDays())
+                .contains("d:2026-12-31");
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "ios:15 TO ios:17, ios:16, ios:17.1",
+        "q:Q2-26 TO q:Q2-27, q:Q2-26, q:Q4-26",
+        "spend:1000 TO spend:2000, spend:1000, spend:1.500"
+    })
+    @ExpectedToFail(reason = "the names have a second reading", message = "expected: 2L.*but was: 1L")
+    void tagRangeSelectsWhatItsAuthorMeant(String range, String selectedTag, String omittedTag) {
+        addUsers(selectedTag, 1);
+        addUsers(omittedTag, 2);
+
+        assertThat(simulation
+                        .awaitResult(queries.count("ANY(" + range + ")", EVERYWHERE))
+                        .count())
+                .isEqualTo(2);
     }
 
     private void addUsers(String tag, long... userIds) {

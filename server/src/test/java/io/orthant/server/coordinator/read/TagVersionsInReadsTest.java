@@ -436,6 +436,23 @@ class TagVersionsInReadsTest {
         assertThatThrownBy(() -> exportLastPart(plan)).hasMessageContaining("conflict");
     }
 
+    @Test
+    @ExpectedToFail(reason = "next_id carries no version of the tags", message = "users of the next page")
+    void pagesDoNotMixTwoSaves() {
+        startCluster(false);
+        long nextId = simulation
+                .awaitResult(queries.listUsers("target", 2, EVERYWHERE, _ -> {}))
+                .nextId();
+        saveTag("target", "new");
+        ReadOptions rest = EVERYWHERE.withInterval(new IdInterval(nextId, Long.MAX_VALUE));
+
+        assertThat(simulation
+                        .awaitResult(queries.listUsers("target", 100, rest, _ -> {}))
+                        .userIds())
+                .as("users of the next page")
+                .containsExactly(2 * RANGE_SIZE, 3 * RANGE_SIZE);
+    }
+
     /** The entry node holds no replica, so all its frames cross the network. */
     private void startCluster(boolean usesDelegates) {
         cluster = new ReadCluster(1, 3 * RANGE_COUNT + 1, usesDelegates ? FanOut.FORWARD_TREE : FanOut.DEFAULT)

@@ -425,6 +425,30 @@ class TableRulesTest {
         assertThat(readList("ORC17\nORC18")).hasSize(2);
     }
 
+    @Test
+    @ExpectedToFail(reason = "any text is a valid string ID", message = "Expecting code to raise a throwable")
+    void refusesATotalBelowIdsWithoutAShape() {
+        assertThatThrownBy(() -> readPairs("user_id\nann\nbob\nTotal\n", "a", TableColumns.DEFAULT, IdType.STRING))
+                .hasMessageContaining("line 4");
+    }
+
+    @Test
+    @ExpectedToFail(reason = "a rounded ID is a valid ID", message = "Expecting code to raise a throwable")
+    void refusesLongIdsThatASpreadsheetHasRounded() {
+        String table = "user_id\n123456789012345000\n987654321098765000\n555555555512345000\n";
+
+        assertThatThrownBy(() -> readPairs(table, "a", TableColumns.DEFAULT, IdType.INTEGER))
+                .isInstanceOf(InvalidImportException.class);
+    }
+
+    @Test
+    @ExpectedToFail(reason = "pandas writes the integer 2 as 2.0", message = "could not find.*version:2.0=1")
+    void keepsTheTrailingZeroOfAVersion() throws IOException {
+        assertThat(readPairs(
+                        "user_id,version\n1,2.0\n2,2.1\n", null, TableColumns.parse(null, "version"), IdType.INTEGER))
+                .contains("version:2.0=1");
+    }
+
     private static List<String> generateIds(String generatorName, int idCount) {
         Random random = new Random(idCount);
         return Stream.generate(() -> ID_GENERATORS.get(generatorName).apply(random))

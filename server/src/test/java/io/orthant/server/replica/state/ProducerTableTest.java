@@ -2,6 +2,7 @@ package io.orthant.server.replica.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.orthant.server.ExpectedToFail;
 import io.orthant.server.replica.range.ProducerTable;
 import io.orthant.server.replica.range.RangeImage.Producer;
 import java.time.Duration;
@@ -57,5 +58,18 @@ class ProducerTableTest {
                 table = new ProducerTable(random.nextBoolean() ? producers : List.copyOf(producers), clockMillis);
             }
         }
+    }
+
+    @Test
+    @ExpectedToFail(reason = "a producer expires after 25 hours", message = "comparison of the retry")
+    void recognizesARetryAfterTwoDays() {
+        ProducerTable table = new ProducerTable(List.of(), 0);
+        table.recordSequence("client", 7, 2);
+
+        table.advanceClock(Duration.ofDays(2).toMillis());
+
+        assertThat(table.compareSequence("client", 7))
+                .as("comparison of the retry")
+                .isZero();
     }
 }
