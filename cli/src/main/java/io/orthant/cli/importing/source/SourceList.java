@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import java.util.zip.CRC32;
@@ -125,15 +126,21 @@ public final class SourceList implements Closeable {
         return JobOutput.isMetadata(path.getFileName() + (Files.isDirectory(path) ? "/" : ""));
     }
 
+    /** Names of one length have fields of a fixed width, such as hexadecimal counters or UUIDs, which sort as text. */
+    private static <T> List<T> sortByName(List<T> files, Function<? super T, String> getName) {
+        boolean haveOneLength = files.stream().map(getName).map(String::length).distinct().count() == 1;
+        return files.stream().sorted(Comparator.comparing(getName, haveOneLength ? TagNames.ORDER : NAME_ORDER)).toList();
+    }
+
     private void add(Path path, boolean isInDirectory) throws IOException {
         if (Source.isStandardInput(path)) {
             sources.add(Source.ofPipe(path));
         } else if (Files.isDirectory(path)) {
             try (Stream<Path> files = Files.walk(path, FileVisitOption.FOLLOW_LINKS)) {
-                for (Path file : files.sorted(Comparator.comparing(Path::toString, NAME_ORDER))
+                for (Path file : sortByName(files.sorted()
                         .filter(file ->
                                 isDataFile(path.relativize(file).toString(), Files.isDirectory(file), file.toString()))
-                        .toList()) {
+                        .toList(), Path::toString)) {
                     add(file, true);
                 }
             }
@@ -210,10 +217,9 @@ public final class SourceList implements Closeable {
             throw new IllegalArgumentException(path + " is an office document; save it as CSV in UTF-8");
         }
         Set<Path> absolutePaths = SymbolicLinks.listPaths(path);
-        List<? extends ZipEntry> entries = archive.stream()
-                .sorted(Comparator.comparing(ZipEntry::getName, NAME_ORDER))
+        List<? extends ZipEntry> entries = sortByName(archive.stream()
                 .filter(entry -> isDataFile(entry.getName(), entry.isDirectory(), path + ":" + entry.getName()))
-                .toList();
+                .toList(), ZipEntry::getName);
         Set<String> names = new HashSet<>();
         for (ZipEntry entry : entries) {
             // ZipFile opens an entry by its name.

@@ -135,6 +135,18 @@ class SourceListTest {
     }
 
     @Test
+    void ordersNamesOfOneLengthAsText() throws IOException {
+        List<Path> files = new ArrayList<>();
+        for (String counter : List.of("0010", "000a", "0009")) {
+            files.add(writeFile("changes/" + counter + ".csv", ADDS));
+        }
+
+        for (Path path : List.of(directory.resolve("changes"), writeArchive("changes.zip", files))) {
+            assertThat(listFileNames(SETTINGS, path)).containsExactly("0009.csv", "000a.csv", "0010.csv");
+        }
+    }
+
+    @Test
     void aSumReadsAFileOnceWhateverLeadsToIt() throws IOException {
         Path file = writeFile("orders/09/orders.csv", EVENTS);
         Path orders = directory.resolve("orders");
