@@ -44,6 +44,9 @@ class DeferredSaveTest extends AdmissionFixture {
     @Test
     void updatesPassALongSaveAndDoNotChangeItsSources() {
         assertThat(proposeOnce(createUpdate(Kind.ADD, "source", createUsers()))).isEqualTo(Outcome.DONE);
+        machines.values()
+                .forEach(machine ->
+                        machine.setBulkDelayNanos(Duration.ofMillis(100).toNanos()));
         TagOperation save = TagOperation.Save.parse("saved", EXPRESSION);
         Replica leader = hosts.get("n1").findReplica(0);
         CompletableFuture<Long> stagedCount = new CompletableFuture<>();

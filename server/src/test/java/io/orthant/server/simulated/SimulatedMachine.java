@@ -22,6 +22,7 @@ public final class SimulatedMachine implements AnchorStore {
     private double slowdown = 1;
     private long wallClockOffsetMillis = 1_800_000_000_000L;
     private long maxWorkerDelayNanos = 500_000;
+    private long bulkDelayNanos;
     private long loadNanos;
     private long probeNanos;
 
@@ -153,6 +154,11 @@ public final class SimulatedMachine implements AnchorStore {
         this.maxWorkerDelayNanos = maxWorkerDelayNanos;
     }
 
+    /** Sets a fixed time that each task of the priority {@code BULK} takes, which otherwise costs no simulated time. */
+    public void setBulkDelayNanos(long bulkDelayNanos) {
+        this.bulkDelayNanos = bulkDelayNanos;
+    }
+
     /** Sets the mean time that a replica takes to load its tags after a start. Each takes from half to one and a half times that. */
     public void setLoadNanos(long loadNanos) {
         this.loadNanos = loadNanos;
@@ -184,6 +190,10 @@ public final class SimulatedMachine implements AnchorStore {
 
     long getLoadNanos() {
         return loadNanos;
+    }
+
+    long getBulkDelayNanos() {
+        return bulkDelayNanos;
     }
 
     long getMaxWorkerDelayNanos() {

@@ -235,7 +235,8 @@ public final class SimulatedProcess {
                     time = lastLogTaskTime;
                 }
                 case BACKGROUND -> time += syncNanos + 4 * delay;
-                case INTERACTIVE, APPLY, WRITE, BULK -> time += delay;
+                case BULK -> time += machine.getBulkDelayNanos() + delay;
+                case INTERACTIVE, APPLY, WRITE -> time += delay;
             }
             // The log's thread mostly waits for the disk.
             simulation.scheduleOnProcess(

@@ -128,8 +128,11 @@ public final class SourceList implements Closeable {
 
     /** Names of one length have fields of a fixed width, such as hexadecimal counters or UUIDs, which sort as text. */
     private static <T> List<T> sortByName(List<T> files, Function<? super T, String> getName) {
-        boolean haveOneLength = files.stream().map(getName).map(String::length).distinct().count() == 1;
-        return files.stream().sorted(Comparator.comparing(getName, haveOneLength ? TagNames.ORDER : NAME_ORDER)).toList();
+        boolean haveOneLength =
+                files.stream().map(getName).map(String::length).distinct().count() == 1;
+        return files.stream()
+                .sorted(Comparator.comparing(getName, haveOneLength ? TagNames.ORDER : NAME_ORDER))
+                .toList();
     }
 
     private void add(Path path, boolean isInDirectory) throws IOException {
@@ -137,10 +140,12 @@ public final class SourceList implements Closeable {
             sources.add(Source.ofPipe(path));
         } else if (Files.isDirectory(path)) {
             try (Stream<Path> files = Files.walk(path, FileVisitOption.FOLLOW_LINKS)) {
-                for (Path file : sortByName(files.sorted()
-                        .filter(file ->
-                                isDataFile(path.relativize(file).toString(), Files.isDirectory(file), file.toString()))
-                        .toList(), Path::toString)) {
+                for (Path file : sortByName(
+                        files.sorted()
+                                .filter(file -> isDataFile(
+                                        path.relativize(file).toString(), Files.isDirectory(file), file.toString()))
+                                .toList(),
+                        Path::toString)) {
                     add(file, true);
                 }
             }
@@ -217,9 +222,11 @@ public final class SourceList implements Closeable {
             throw new IllegalArgumentException(path + " is an office document; save it as CSV in UTF-8");
         }
         Set<Path> absolutePaths = SymbolicLinks.listPaths(path);
-        List<? extends ZipEntry> entries = sortByName(archive.stream()
-                .filter(entry -> isDataFile(entry.getName(), entry.isDirectory(), path + ":" + entry.getName()))
-                .toList(), ZipEntry::getName);
+        List<? extends ZipEntry> entries = sortByName(
+                archive.stream()
+                        .filter(entry -> isDataFile(entry.getName(), entry.isDirectory(), path + ":" + entry.getName()))
+                        .toList(),
+                ZipEntry::getName);
         Set<String> names = new HashSet<>();
         for (ZipEntry entry : entries) {
             // ZipFile opens an entry by its name.
