@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import io.orthant.server.ExpectedToFail;
 import io.orthant.server.codec.RecordCodec;
 import io.orthant.server.simulated.SimulatedMachine;
 import io.orthant.server.simulated.Simulation;
@@ -66,21 +67,7 @@ class ImportAdmissionTest {
         CompletableFuture<Integer> end = new CompletableFuture<>();
         List<CompletableFuture<byte[]>> bodies = new ArrayList<>();
         for (int uploadId = 0; uploadId < 3; uploadId++) {
-            InputStream stall = new InputStream() {
-                @Override
-                public int read() {
-                    return end.join();
-                }
-
-                @Override
-                public int read(byte[] target, int offset, int length) {
-                    return read();
-                }
-            };
-            InputStream body = admission
-                    .createUpload(uploadId, 0)
-                    .awaitAdmission(new SequenceInputStream(new ByteArrayInputStream(BODY), stall), Duration.ZERO);
-            bodies.add(startBlockedCall(body::readAllBytes));
+            bodies.add(startStalledUpload(admission, uploadId, end));
         }
         assertThatThrownBy(() -> admitBody(admission, 3, BODY)).hasMessageContaining("overloaded");
         simulation.runFor(Duration.ofSeconds(3));
@@ -137,6 +124,23 @@ class ImportAdmissionTest {
         assertThat(admitBody(admission, 1, BODY)).hasBinaryContent(BODY);
     }
 
+    @Test
+    @ExpectedToFail(reason = "a stalled upload keeps its heap", message = "overloaded")
+    void importRunsBesideManyStalledUploadsThatFitNoFile() throws IOException {
+        ImportAdmission admission = createAdmission(512 << 20, 3L << 29);
+        CompletableFuture<Integer> end = new CompletableFuture<>();
+        try {
+            for (int uploadId = 0; uploadId < 10; uploadId++) {
+                var _ = startStalledUpload(admission, uploadId, end);
+                simulation.runFor(Duration.ofSeconds(3));
+            }
+
+            assertThat(admitBody(admission, 10, BODY)).hasBinaryContent(BODY);
+        } finally {
+            end.complete(-1);
+        }
+    }
+
     /** The senders stall after {@code BODY}, while 3 GiB are free. No upload is closed, so each keeps its permits. */
     private void importBesideBlockedReads(long heapBytes, long laterFreeDiskBytes, int stalledCount)
             throws IOException {
@@ -173,6 +177,26 @@ class ImportAdmissionTest {
                 return upload.awaitBatch(batch);
             }
         });
+    }
+
+    /** The sender stalls after {@link #BODY} until {@code end} completes. */
+    private static CompletableFuture<byte[]> startStalledUpload(
+            ImportAdmission admission, int uploadId, CompletableFuture<Integer> end) throws IOException {
+        InputStream stall = new InputStream() {
+            @Override
+            public int read() {
+                return end.join();
+            }
+
+            @Override
+            public int read(byte[] target, int offset, int length) {
+                return read();
+            }
+        };
+        InputStream body = admission
+                .createUpload(uploadId, 0)
+                .awaitAdmission(new SequenceInputStream(new ByteArrayInputStream(BODY), stall), Duration.ZERO);
+        return startBlockedCall(body::readAllBytes);
     }
 
     /** Returns once {@code call} blocks on its own thread. */

@@ -8,6 +8,7 @@ import io.orthant.bitmap.IdInterval;
 import io.orthant.bitmap.ids.IdSet;
 import io.orthant.bitmap.ids.UpdateBatch;
 import io.orthant.raft.RaftMessage;
+import io.orthant.server.ExpectedToFail;
 import io.orthant.server.placement.cluster.ClusterView;
 import io.orthant.server.replica.protocol.ReplicaMessages;
 import io.orthant.server.replica.protocol.ReplicaMessages.Envelope;
@@ -268,6 +269,32 @@ class MoveScenarioTest {
         leader.pause();
         assertThat(scenario.simulation.awaitResult(
                         scenario.clients.sendCount(scenario.getEndpoint(), IdInterval.ALL, Duration.ofMillis(100))))
+                .isTrue();
+    }
+
+    @Test
+    @ExpectedToFail(reason = "a moving range has four voters", message = "update with two of the three old voters")
+    void aMovingRangeServesWithoutItsNewNodeAndOneOther() {
+        AtomicBoolean isPromoted = new AtomicBoolean();
+        scenario.dropEnvelopes((_, receiverNodeId, envelope) -> {
+            if (envelope.message() instanceof RaftMessage.Append append
+                    && append.entries().stream()
+                            .anyMatch(entry -> entry.configuration() != null
+                                    && entry.configuration().getVoterCount() == 4)) {
+                isPromoted.set(true);
+            }
+            return isPromoted.get()
+                    && envelope.rangeId() == 0
+                    && List.of("n2", "n4").contains(receiverNodeId);
+        });
+        scenario.beginMove(0, "n3", "n4");
+        scenario.simulation.waitUntil(isPromoted::get, Scenario.TIMEOUT);
+        List.of("n2", "n4")
+                .forEach(nodeId -> scenario.getNode(nodeId).getMachine().killProcess());
+        scenario.runForMillis(5000);
+
+        assertThat(scenario.clients.tryUpdate(leader, IdInterval.ALL))
+                .as("update with two of the three old voters")
                 .isTrue();
     }
 }

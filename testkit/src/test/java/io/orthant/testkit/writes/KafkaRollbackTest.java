@@ -14,6 +14,7 @@ import io.orthant.client.api.StreamsResponse;
 import io.orthant.client.api.Update;
 import io.orthant.kafka.GroupSeeker.Target;
 import io.orthant.kafka.StreamSender;
+import io.orthant.server.ExpectedToFail;
 import io.orthant.server.backup.BackupSummary;
 import io.orthant.testkit.cluster.Waits;
 import java.nio.file.Files;
@@ -274,6 +275,33 @@ class KafkaRollbackTest extends KafkaTestBase {
             assertThat(reader.listUsers(topic, 10, QueryOptions.DEFAULT).userIds())
                     .containsExactly(2, 3, 70_000);
         }
+    }
+
+    @Test
+    @ExpectedToFail(reason = "records and API writes have no common order", message = "users after the replay")
+    void replayDoesNotUndoALaterApiWrite() throws Exception {
+        String topic = "rollback_api_write";
+        rollBack(topic, ingestAndCopyPosition(topic));
+        client.update(List.of(Update.remove(topic, 2)));
+
+        ingestToEnd(topic);
+
+        assertThat(listUsers(topic)).as("users after the replay").containsExactly(0, 1, SPLIT_ID);
+    }
+
+    @Test
+    @ExpectedToFail(reason = "a deletion does not fence the earlier records", message = "users after the seek")
+    void seekBackwardsDoesNotBringADeletedUserBack() throws Exception {
+        String topic = "seek_deleted_user";
+        broker.createTopic(topic, 1);
+        broker.produceAdds(topic, 900, 902);
+        ingestToEnd(topic);
+        client.deleteUsers(901);
+
+        seekGroup(topic, new Target.Earliest());
+        ingestToEnd(topic);
+
+        assertThat(listUsers(topic)).as("users after the seek").containsExactly(900);
     }
 
     /** Applies two records, and then one for each range. Returns the position between them. */

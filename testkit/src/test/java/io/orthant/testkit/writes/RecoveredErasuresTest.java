@@ -8,6 +8,7 @@ import io.orthant.client.api.QueryOptions;
 import io.orthant.client.api.StreamChange;
 import io.orthant.client.api.StreamPosition;
 import io.orthant.client.api.Update;
+import io.orthant.server.ExpectedToFail;
 import io.orthant.testkit.cluster.TestCluster;
 import io.orthant.testkit.cluster.Waits;
 import java.io.IOException;
@@ -70,26 +71,49 @@ class RecoveredErasuresTest {
     @Test
     void emptyRangeOfARecoveryRecordsItsErasures() throws IOException {
         try (TestCluster cluster = startCluster(4)) {
-            cluster.awaitReplication();
-            cluster.getClient().post("/v1/admin/backup", Map.of("name", "first"), Map.class);
-            List<String> lostIds = cluster.getClient().getRanges().getFirst().replicas();
-            String survivorId = cluster.getNodeIds().stream()
-                    .filter(id -> !lostIds.contains(id))
-                    .findFirst()
-                    .orElseThrow();
-            try (OrthantClient survivor = cluster.connectToNode(survivorId)) {
-                // It brings that node's metadata up to date.
-                survivor.post("/v1/admin/backup/list", Map.of(), Map.class);
-                lostIds.forEach(cluster::killNode);
-                recoverCluster(
-                        survivor, Map.of("exclude", lostIds, "allow_empty_ranges", List.of("0"), "confirm", true));
-
+            createFirstBackup(cluster);
+            try (OrthantClient survivor = recoverWithEmptyRange(cluster)) {
                 Waits.waitUntil("a suppression reaches the location", TIMEOUT, () -> {
                     survivor.suppressUsers(List.of("last-user"));
                     return hasSuppression("last-user");
                 });
             }
         }
+    }
+
+    @Test
+    @ExpectedToFail(reason = "a range that starts empty reads no erasures", message = "expected: 0L.*but was: 1L")
+    void emptyRangeOfARecoveryRepeatsTheSuppressionsOfTheLocation() throws IOException {
+        try (TestCluster cluster = startCluster(4)) {
+            createFirstBackup(cluster);
+            cluster.getClient().suppressUsers(List.of("suppressed"));
+            awaitSuppression("suppressed");
+            try (OrthantClient survivor = recoverWithEmptyRange(cluster)) {
+                survivor.update(List.of(Update.add("a", List.of("suppressed"))));
+
+                assertThat(survivor.count("ALL")).isZero();
+            }
+        }
+    }
+
+    private static void createFirstBackup(TestCluster cluster) {
+        cluster.awaitReplication();
+        cluster.getClient().post("/v1/admin/backup", Map.of("name", "first"), Map.class);
+    }
+
+    /** Loses all replicas of the only range, and returns a client of the remaining node. */
+    private static OrthantClient recoverWithEmptyRange(TestCluster cluster) throws IOException {
+        List<String> lostIds = cluster.getClient().getRanges().getFirst().replicas();
+        String survivorId = cluster.getNodeIds().stream()
+                .filter(id -> !lostIds.contains(id))
+                .findFirst()
+                .orElseThrow();
+        OrthantClient survivor = cluster.connectToNode(survivorId);
+        // It brings that node's metadata up to date.
+        survivor.post("/v1/admin/backup/list", Map.of(), Map.class);
+        lostIds.forEach(cluster::killNode);
+        recoverCluster(survivor, Map.of("exclude", lostIds, "allow_empty_ranges", List.of("0"), "confirm", true));
+        return survivor;
     }
 
     private TestCluster startCluster(int nodeCount) throws IOException {

@@ -453,6 +453,16 @@ class TagVersionsInReadsTest {
                 .containsExactly(2 * RANGE_SIZE, 3 * RANGE_SIZE);
     }
 
+    @Test
+    @ExpectedToFail(reason = "ranges keep no version for so long an expression", message = "tag_incomplete")
+    void aLongCountOverASlowLinkSucceedsBesideSaves() {
+        startCluster(false);
+        var _ = repeatSaves(cluster.nodes.getFirst(), 1_000);
+        CompletableFuture<CountResponse> count =
+                startDelayedCount("target" + " OR target".repeat(1_000), TagVersionsInReadsTest::readsLastRange);
+        assertThat(simulation.awaitResult(count).count()).isIn(4L, 8L);
+    }
+
     /** The entry node holds no replica, so all its frames cross the network. */
     private void startCluster(boolean usesDelegates) {
         cluster = new ReadCluster(1, 3 * RANGE_COUNT + 1, usesDelegates ? FanOut.FORWARD_TREE : FanOut.DEFAULT)

@@ -11,6 +11,7 @@ import io.orthant.bitmap.ids.UpdateBatch;
 import io.orthant.client.ErrorCode;
 import io.orthant.client.OrthantException;
 import io.orthant.client.api.StreamChange;
+import io.orthant.server.ExpectedToFail;
 import io.orthant.server.coordinator.write.FakeCluster.FakeRange;
 import io.orthant.server.coordinator.write.protocol.WriteMessages;
 import io.orthant.server.coordinator.write.protocol.WriteOptions;
@@ -408,6 +409,18 @@ class UpdateAdmissionTest {
         simulation.runFor(Duration.ofSeconds(1));
 
         afterOutage.assertAllSucceeded(1, 300);
+    }
+
+    @Test
+    @ExpectedToFail(reason = "the window takes any latency above 700 ms for a queue", message = "refusals")
+    void slowCommitsWithoutAQueueRefuseNothing() {
+        startCluster(false);
+        cluster.getRange(0).commitNanos = MILLISECONDS.toNanos(1000);
+
+        Outcomes updates = scheduleLoad(0, 30, 100, ALL_RANGES);
+        simulation.runFor(Duration.ofSeconds(35));
+
+        assertThat(updates.refusalMillis).as("refusals").isEmpty();
     }
 
     private void startCluster(boolean usesRelays) {
