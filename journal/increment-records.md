@@ -41,3 +41,6 @@ Three nodes and the command on four cores of a busy machine, in alternating runs
 
 One batch is in flight instead of up to 16, which will cost more on a network with long round trips; that was not measured. The sums take their temporary disk space twice.
 A range holds at most 40,000 records, which count against the budget of producers.
+
+**A node that had missed the rise of the feature version** repeated an import in the old way, which ignores the records, and doubled its sums. An independent tester (a model), area `upgrade`, found it.
+Below version 2, a node now fetches the current metadata before it chooses. The tester's script gave 200 before and 100 after; the project has no test of it yet, since that needs the old program.

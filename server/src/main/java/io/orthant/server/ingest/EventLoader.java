@@ -195,6 +195,10 @@ final class EventLoader implements ImportBatch.Sink, Closeable {
         IncrementSender increments = new IncrementSender(context.writes(), options, sender, incrementId);
         BatchSpool sums = parts.getFirst().sums;
         if (context.featureVersion().getAsInt() < Release.SECOND_FEATURE_VERSION) {
+            // This node may have missed the rise, after which another one has recorded the import in the new way.
+            context.admin().fetchMetadata().join();
+        }
+        if (context.featureVersion().getAsInt() < Release.SECOND_FEATURE_VERSION) {
             return increments.sendLegacyBatches(sums);
         }
         try (BatchSpool batches = spoolFactory.get()) {
