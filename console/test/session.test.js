@@ -5,7 +5,8 @@ import { test } from "node:test";
 import { openPage, runOrthant, selectUsers, submitToken, waitForCount } from "./fixture.js";
 
 async function openWithAllTags(token) {
-  const page = await openPage("#view=user&expression=sports", token);
+  // Without the prefix, the tags of other tests would displace this one from the top of the breakdown.
+  const page = await openPage("#view=user&expression=sports&prefix=ch", token);
   await page.locator("#user-id").fill("299900");
   await page.locator("#audience-link").click();
   await page.locator("#breakdown").getByText("churned").waitFor();
