@@ -159,7 +159,7 @@ final class OffsetPublisher {
                 partition,
                 writer.getStoredPosition()
                         .toKafkaOffset(CommitMetadata.formatText(topics, partition.topic(), namespace)
-                                + CommitMetadata.formatState(isExiting && writer.hasUniformOffset(), mappingHash))));
+                                + CommitMetadata.formatState(isExiting && writer.hasFinalOffset(), mappingHash))));
         return offsets;
     }
 }

@@ -202,9 +202,16 @@ final class PartitionWriter {
         return storedPosition;
     }
 
-    /** Returns whether all ranges have the stored offset, and no request can raise it. */
-    boolean hasUniformOffset() {
-        return !isStale() && request == null && offsets.getMaxOffset() == storedPosition.offset();
+    /** Returns whether no record from the stored offset on is applied, not even before a seek, and no request can apply one. */
+    boolean hasFinalOffset() {
+        return !isStale()
+                && request == null
+                && offsets.getMaxOffset() == storedPosition.offset()
+                && getRepeatedEndOffset() <= storedPosition.offset();
+    }
+
+    private long getRepeatedEndOffset() {
+        return Math.max(storedPosition.resolveRepeatedEndOffset(), highestStartPosition.resolveRepeatedEndOffset());
     }
 
     /** Returns whether Kafka still has a final commit, which the first request would make untrue. */

@@ -30,6 +30,7 @@ import io.orthant.server.replica.erasures.ErasureLog;
 import io.orthant.server.replica.range.LocalReplicas;
 import io.orthant.server.replica.range.RestoreStep;
 import io.orthant.server.runtime.Environment;
+import io.orthant.server.security.GroupNamespaces;
 import io.orthant.server.storage.Storage;
 import io.orthant.server.transport.Transport;
 import java.io.IOException;
@@ -179,7 +180,9 @@ public final class BackupCoordinator {
                         view.getIdType(),
                         files,
                         settings.readCatalog(),
-                        settings.readRules());
+                        settings.readRules(),
+                        // Reading the rules has brought the metadata up to date.
+                        GroupNamespaces.readFrom(view.getMetadata()));
                 manifest.checkTiling();
                 for (FileEntry file : files) {
                     // Also proves that each node wrote to the directory that this node sees.
@@ -550,6 +553,7 @@ public final class BackupCoordinator {
                             "after the restore the cluster holds " + restored + ", but backup " + name + " holds "
                                     + loaded + "; repeat the restore or abandon it");
                 }
+                new NamespaceRestore(view, admin, STEP_TIMEOUT).restoreNamespaces(manifest.groupNamespaces());
                 dataSetKey.replaceDataSetId(dataSetId, STEP_TIMEOUT);
                 ruleRestore.announceRules(manifest.retentionRules(), name, epoch);
                 // Last, so that a restore that fails supersedes no cluster.

@@ -3,12 +3,14 @@ package io.orthant.server.backup;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.NullNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.orthant.bitmap.IdInterval;
 import io.orthant.client.api.IdType;
 import io.orthant.client.api.Json;
 import io.orthant.client.api.RetentionRule;
 import io.orthant.server.codec.Checksums;
+import io.orthant.server.security.GroupNamespaces;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
@@ -25,6 +27,7 @@ import org.jspecify.annotations.Nullable;
  * @param files in ascending order; their intervals tile the ID space
  * @param origin for versions 1 to 3 it is derived from {@code backupId} and {@code createdAt}
  * @param catalog null if the cluster never had a definition or a time zone
+ * @param groupNamespaces null from release 0.4.0, which also ignores it
  */
 public record Manifest(
         int formatVersion,
@@ -34,7 +37,8 @@ public record Manifest(
         IdType idType,
         List<FileEntry> files,
         @JsonInclude(JsonInclude.Include.ALWAYS) @Nullable CatalogCopy catalog,
-        List<RetentionRule> retentionRules) {
+        List<RetentionRule> retentionRules,
+        @Nullable GroupNamespaces groupNamespaces) {
     /**
      * Version 1 has no {@code id_type}, and integer IDs. The files of versions 1 and 2 have no stream positions.
      * Versions 1 to 3 have no catalog, no retention rules and no origin.
@@ -95,6 +99,7 @@ public record Manifest(
             ((ObjectNode) tree).set("origin", Json.MAPPER.valueToTree(deriveOrigin(tree)));
             tree.path("files").forEach(file -> file.withObject("").put("erasure_sequence", 0));
         }
+        ((ObjectNode) tree).putIfAbsent("group_namespaces", NullNode.getInstance());
         Manifest manifest = Json.MAPPER
                 .readerFor(Manifest.class)
                 .with(DeserializationFeature.FAIL_ON_MISSING_CREATOR_PROPERTIES)

@@ -3,8 +3,8 @@ package io.orthant.server.security;
 import io.orthant.client.ErrorCode;
 import io.orthant.client.OrthantException;
 import io.orthant.client.api.Group;
+import io.orthant.client.api.Json;
 import io.orthant.server.placement.cluster.CommandOptions;
-import io.orthant.server.placement.cluster.Release;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -31,23 +31,39 @@ public final class GroupRegistry {
         if (problem != null) {
             throw new OrthantException(ErrorCode.INVALID_REQUEST, problem);
         }
-        return tokens.changeAccess(
-                GroupTable.KEY_PREFIX + group.name(),
-                () -> {
-                    GroupTable groups = tokens.getTable().getGroups();
-                    if (!groups.hasGroup(group.name()) && groups.listGroups().size() >= MAX_GROUP_COUNT) {
-                        throw new OrthantException(
-                                ErrorCode.LIMIT_EXCEEDED, "the limit is " + MAX_GROUP_COUNT + " groups");
-                    }
-                    return groups.encodeGroup(group, tokens.getFeatureVersion() >= Release.SECOND_FEATURE_VERSION);
-                },
-                options);
+        return tokens.storeNamespaces(() -> planNamespaces(group), options)
+                .thenCompose(remainingOptions -> tokens.changeAccess(
+                        GroupTable.KEY_PREFIX + group.name(), () -> encodeGroup(group), remainingOptions));
+    }
+
+    private GroupNamespaces planNamespaces(Group group) {
+        TokenTable table = tokens.getTable();
+        checkGroupCount(table.getGroups(), group);
+        return table.getGroups()
+                .planNamespaces(group, table.getPrincipalsByHash().values());
+    }
+
+    private String encodeGroup(Group group) {
+        TokenTable table = tokens.getTable();
+        checkGroupCount(table.getGroups(), group);
+        if (!table.getMetadata().containsKey(GroupNamespaces.METADATA_KEY)) {
+            table.getGroups().checkChangeDuringUpgrade(group);
+        }
+        return Json.MAPPER.valueToTree(group).toString();
+    }
+
+    private static void checkGroupCount(GroupTable groups, Group group) {
+        if (!groups.hasGroup(group.name()) && groups.listGroups().size() >= MAX_GROUP_COUNT) {
+            throw new OrthantException(ErrorCode.LIMIT_EXCEEDED, "the limit is " + MAX_GROUP_COUNT + " groups");
+        }
     }
 
     /** Its members lose its rights. Returns the IDs of the nodes that have not stored that yet, so it may be repeated. */
     public CompletableFuture<List<String>> deleteGroup(String name, CommandOptions options) {
         TokenRegistry.checkName(name);
-        return tokens.changeAccess(GroupTable.KEY_PREFIX + name, () -> null, options);
+        return tokens.storeNamespaces(() -> tokens.getTable().getGroups().getNamespaces(), options)
+                .thenCompose(remainingOptions ->
+                        tokens.changeAccess(GroupTable.KEY_PREFIX + name, () -> null, remainingOptions));
     }
 
     private static @Nullable String findProblem(Group group) {

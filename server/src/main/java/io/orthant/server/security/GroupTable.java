@@ -1,15 +1,14 @@
 package io.orthant.server.security;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
-import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.orthant.client.ErrorCode;
 import io.orthant.client.OrthantException;
 import io.orthant.client.api.Group;
 import io.orthant.client.api.Json;
 import io.orthant.server.coordinator.read.context.ReadScope;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.EnumSet;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -27,13 +26,8 @@ final class GroupTable {
 
     private static final Logger LOGGER = LoggerFactory.getLogger(GroupTable.class);
 
-    /** A field beside those of the group. Without it, the namespace follows the rights, as in release 0.4.0. */
-    private static final String SHARES_NAMESPACE_FIELD = "shares_namespace";
-
     private final Map<String, Group> groupsByName = new TreeMap<>();
-
-    /** The groups whose members have the producer IDs and streams of the tokens without a prefix. */
-    private final Set<String> namespaceSharingNames = new HashSet<>();
+    private final GroupNamespaces namespaces;
 
     GroupTable(Map<String, String> metadata) {
         metadata.forEach((key, value) -> {
@@ -41,14 +35,16 @@ final class GroupTable {
                 try {
                     Group group = Json.MAPPER.readValue(value, Group.class);
                     groupsByName.put(group.name(), group);
-                    if (Json.MAPPER.readTree(value).path(SHARES_NAMESPACE_FIELD).asBoolean(canWriteAllTags(group))) {
-                        namespaceSharingNames.add(group.name());
-                    }
                 } catch (JsonProcessingException e) {
                     LOGGER.warn("Ignoring {}, which this version cannot read", key);
                 }
             }
         });
+        namespaces = GroupNamespaces.decodeValue(metadata.get(GroupNamespaces.METADATA_KEY), groupsByName.values());
+    }
+
+    GroupNamespaces getNamespaces() {
+        return namespaces;
     }
 
     List<Group> listGroups() {
@@ -60,34 +56,32 @@ final class GroupTable {
     }
 
     /**
-     * Returns the stored form of {@code group}, with the namespace of the group that it replaces. A new group has its own unless it has
-     * the role admin, so that a later write prefix separates it from the other writers.
+     * Returns what must be stored before {@code group} is.
      *
-     * @param canStoreNamespace false while a node of release 0.4.0 may read the value
+     * @param holders those of the valid tokens, with the rights of their groups
      */
-    String encodeGroup(Group group, boolean canStoreNamespace) {
-        boolean sharesNamespace =
-                hasGroup(group.name()) ? namespaceSharingNames.contains(group.name()) : hasRole(group, Role.ADMIN);
-        ObjectNode value = Json.MAPPER.valueToTree(group);
-        if (canStoreNamespace) {
-            return value.put(SHARES_NAMESPACE_FIELD, sharesNamespace).toString();
-        }
+    GroupNamespaces planNamespaces(Group group, Collection<Principal> holders) {
+        boolean hasIsolatedMember =
+                holders.stream().anyMatch(holder -> holder.namespaceGroups().contains(group.name()));
+        return namespaces.withinLimit(groupsByName.keySet()).withGroup(group, hasIsolatedMember);
+    }
+
+    /** Throws if release 0.4.0, in which the namespace follows the rights, would give the members of {@code group} another one. */
+    void checkChangeDuringUpgrade(Group group) {
         Group replaced = groupsByName.get(group.name());
-        if (replaced != null && canWrite(replaced) && canWrite(group) && sharesNamespace != canWriteAllTags(group)) {
+        if (replaced != null
+                && canWrite(replaced)
+                && canWrite(group)
+                && replaced.writePrefixes().isEmpty() != group.writePrefixes().isEmpty()) {
             throw new OrthantException(
                     ErrorCode.CONFLICT,
                     "write_prefixes: until every node runs release 0.5.0, a group cannot gain its first one or lose its last one,"
                             + " since its retries would apply twice; finish the upgrade, or take the role write away");
         }
-        return value.toString();
     }
 
-    private static boolean canWrite(Group group) {
+    static boolean canWrite(Group group) {
         return hasRole(group, Role.WRITE) || hasRole(group, Role.ADMIN);
-    }
-
-    private static boolean canWriteAllTags(Group group) {
-        return canWrite(group) && group.writePrefixes().isEmpty();
     }
 
     /** Returns the names of the groups of a user whose groups claim has {@code claimValues}. */
@@ -101,14 +95,17 @@ final class GroupTable {
     /**
      * Returns {@code principal} with the rights of its groups. Prefixes and roles add up, but no combination allows more on a tag than
      * one group does: the role {@code export} and the minimum audience size are those that hold for every readable prefix.
+     *
+     * @param hasFixedGroups true for an API token, false for a user of the identity provider
      */
-    Principal applyGroups(Principal principal) {
+    Principal applyGroups(Principal principal, boolean hasFixedGroups) {
         List<String> names = principal.groups();
         if (names == null) {
             return principal;
         }
         List<Group> groups =
                 names.stream().map(groupsByName::get).filter(Objects::nonNull).toList();
+        List<String> namespaceGroups = namespaces.selectKeyGroups(names, hasFixedGroups);
         Set<Role> roles = EnumSet.noneOf(Role.class);
         for (Role role : Role.values()) {
             if (groups.stream().anyMatch(group -> hasRole(group, role))) {
@@ -116,7 +113,7 @@ final class GroupTable {
             }
         }
         if (roles.isEmpty() || roles.contains(Role.ADMIN)) {
-            return withRights(principal, roles, true, null);
+            return withRights(principal, namespaceGroups, roles, true, null);
         }
         List<String> readPrefixes = ReadScope.removeCoveredPrefixes(
                 groups.stream().flatMap(GroupTable::streamReadPrefixes).toList());
@@ -151,6 +148,7 @@ final class GroupTable {
                 .max(Comparator.comparingInt(group -> Objects.requireNonNull(group.share())));
         return withRights(
                 principal,
+                namespaceGroups,
                 roles,
                 !hasWritePrefixes || writers.stream().anyMatch(Group::allowNewUsers),
                 new GroupLimits(
@@ -175,8 +173,12 @@ final class GroupTable {
                 : Stream.concat(group.readPrefixes().stream(), group.writePrefixes().stream());
     }
 
-    private Principal withRights(
-            Principal principal, Set<Role> roles, boolean allowsNewUsers, @Nullable GroupLimits limits) {
+    private static Principal withRights(
+            Principal principal,
+            List<String> namespaceGroups,
+            Set<Role> roles,
+            boolean allowsNewUsers,
+            @Nullable GroupLimits limits) {
         return new Principal(
                 principal.name(),
                 List.copyOf(roles),
@@ -186,6 +188,6 @@ final class GroupTable {
                 principal.groups(),
                 principal.expiresAt(),
                 limits,
-                Objects.requireNonNull(principal.groups()).stream().noneMatch(namespaceSharingNames::contains));
+                namespaceGroups);
     }
 }

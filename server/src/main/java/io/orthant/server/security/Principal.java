@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param allowNewUsers whether the holder's additions may make users known. It is never null: tokens that were stored without it may
  * @param groups unless null, {@link GroupTable} derives {@code roles}, {@code allowNewUsers} and {@code limits} from these
  * @param expiresAt an ISO 8601 instant, or null
- * @param hasGroupNamespace whether producer IDs and streams are those of {@code groups}; derived like {@code limits}
+ * @param namespaceGroups see {@link GroupNamespaces#selectKeyGroups}; derived like {@code limits}
  */
 public record Principal(
         String name,
@@ -27,7 +27,7 @@ public record Principal(
         @Nullable List<String> groups,
         @Nullable String expiresAt,
         @Nullable GroupLimits limits,
-        @JsonIgnore boolean hasGroupNamespace) {
+        @JsonIgnore List<String> namespaceGroups) {
     /** Every caller of a node that runs without authentication. */
     public static final Principal ANONYMOUS = ofAdmin("anonymous");
 
@@ -36,10 +36,11 @@ public record Principal(
 
     public Principal {
         allowNewUsers = Objects.requireNonNullElse(allowNewUsers, true);
+        namespaceGroups = Objects.requireNonNullElse(namespaceGroups, List.of());
     }
 
     private static Principal ofAdmin(String name) {
-        return new Principal(name, List.of(Role.ADMIN), null, null, true, null, null, null, false);
+        return new Principal(name, List.of(Role.ADMIN), null, null, true, null, null, null, List.of());
     }
 
     public boolean hasRole(Role role) {
@@ -62,7 +63,7 @@ public record Principal(
         return new TagScope(
                 limits == null || limits.writePrefixes() == null ? List.of() : limits.writePrefixes(),
                 allowNewUsers,
-                hasGroupNamespace ? "\n" + String.join("\n", groups) : "");
+                namespaceGroups.isEmpty() ? "" : "\n" + String.join("\n", namespaceGroups));
     }
 
     /** Names the client that the schedulers charge. The members of a group with a share are spread over that many clients. */

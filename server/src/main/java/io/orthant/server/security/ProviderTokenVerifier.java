@@ -158,15 +158,17 @@ final class ProviderTokenVerifier {
         Object name = Objects.requireNonNullElse(claims.getClaim(settings.nameClaim()), claims.getSubject());
         Object claim = claims.getClaim(settings.groupsClaim());
         Stream<?> values = claim instanceof List<?> list ? list.stream() : Stream.ofNullable(claim);
-        return groups.applyGroups(new Principal(
-                NAME_PREFIX + name.toString().replaceAll("\\p{Cc}", "\uFFFD"),
-                List.of(),
-                null,
-                null,
-                false,
-                groups.listGroupNames(values.map(String::valueOf).collect(Collectors.toSet())),
-                claims.getExpirationTime().toInstant().toString(),
-                null,
-                false));
+        return groups.applyGroups(
+                new Principal(
+                        NAME_PREFIX + name.toString().replaceAll("\\p{Cc}", "\uFFFD"),
+                        List.of(),
+                        null,
+                        null,
+                        false,
+                        groups.listGroupNames(values.map(String::valueOf).collect(Collectors.toSet())),
+                        claims.getExpirationTime().toInstant().toString(),
+                        null,
+                        List.of()),
+                false);
     }
 }

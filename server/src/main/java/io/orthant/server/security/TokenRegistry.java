@@ -9,6 +9,7 @@ import io.orthant.server.placement.cluster.ClusterAdmin;
 import io.orthant.server.placement.cluster.ClusterView;
 import io.orthant.server.placement.cluster.CommandOptions;
 import io.orthant.server.placement.cluster.NodeInfo;
+import io.orthant.server.placement.cluster.Release;
 import io.orthant.server.runtime.Disk;
 import io.orthant.server.runtime.EventLoop;
 import io.orthant.server.security.TokenTable.StoredToken;
@@ -340,8 +341,22 @@ public final class TokenRegistry {
                 .thenCompose(_ -> storeOnAllNodes(REVOCATION_STORE_TIMEOUT, startNanos, options.timeout()));
     }
 
-    int getFeatureVersion() {
-        return view.getFeatureVersion();
+    /** Sets the entry of {@link GroupNamespaces} unless a node may run release 0.4.0. Returns the options of the next step. */
+    CompletableFuture<CommandOptions> storeNamespaces(Supplier<GroupNamespaces> namespaces, CommandOptions options) {
+        requireBootstrapHash();
+        long startNanos = loop.getNanoTime();
+        // Without the caller's fencing token, since concurrent changes of different groups must not supersede each
+        // other.
+        return admin.updateMetadata(
+                        GroupNamespaces.METADATA_KEY,
+                        () -> view.getFeatureVersion() < Release.SECOND_FEATURE_VERSION
+                                ? view.getMetadata().get(GroupNamespaces.METADATA_KEY)
+                                : namespaces.get().encodeValue(),
+                        new CommandOptions(options.timeout(), null, options.isAbandoned()))
+                .thenApply(_ -> new CommandOptions(
+                        getRemainingTimeout(options.timeout(), startNanos),
+                        options.fencingToken(),
+                        options.isAbandoned()));
     }
 
     boolean isEnabled() {

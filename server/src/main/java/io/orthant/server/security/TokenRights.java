@@ -34,6 +34,6 @@ public record TokenRights(
                                 .truncatedTo(ChronoUnit.MILLIS)
                                 .toString(),
                 null,
-                false);
+                List.of());
     }
 }

@@ -78,7 +78,7 @@ final class TokenTable {
         tokensByKey.forEach((key, token) -> {
             revocations.addAll(token.listRevocations());
             if (token.revocationSequence() == null) {
-                principalsByHash.put(token.sha256(), groups.applyGroups(token.principal()));
+                principalsByHash.put(token.sha256(), groups.applyGroups(token.principal(), true));
                 if (token.principal().expiresAt() != null) {
                     expiriesByHash.put(
                             token.sha256(), Instant.parse(token.principal().expiresAt()));

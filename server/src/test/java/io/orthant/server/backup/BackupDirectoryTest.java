@@ -100,6 +100,7 @@ class BackupDirectoryTest {
                 IdType.INTEGER,
                 List.of(file),
                 null,
-                List.of());
+                List.of(),
+                null);
     }
 }

@@ -178,7 +178,8 @@ class ErasureArchiveTest {
                 IdType.INTEGER,
                 current.files(),
                 null,
-                List.of());
+                List.of(),
+                null);
         ErasureArchive upgraded = archive;
         upgraded.startRecord(2 * DAY_MILLIS);
         archive = new ErasureArchive(new DirectoryStorage(root), 2);
@@ -281,6 +282,7 @@ class ErasureArchiveTest {
                 IdType.INTEGER,
                 List.of(new Manifest.FileEntry("a", 0, null, 0, "", ContentCounts.ZERO, lastSequence)),
                 null,
-                List.of());
+                List.of(),
+                null);
     }
 }

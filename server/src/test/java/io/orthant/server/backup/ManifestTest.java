@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.orthant.client.api.IdType;
 import io.orthant.client.api.RetentionRule;
+import io.orthant.server.security.GroupNamespaces;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -20,7 +21,8 @@ class ManifestTest {
             IdType.INTEGER,
             List.of(new Manifest.FileEntry("a", 0, null, 5, "ab", new ContentCounts(1, 2, Long.MIN_VALUE), 4)),
             null,
-            List.of(new RetentionRule("größe😀:", 86_400L)));
+            List.of(new RetentionRule("größe😀:", 86_400L)),
+            new GroupNamespaces(List.of("0a"), List.of("1b"), null));
 
     @Test
     void noFlippedBitChangesTheContentUnnoticed() throws IOException {

@@ -89,7 +89,7 @@ class ScheduledBackupsTest {
     private void addBackup(int day, long clusterId, @Nullable String defect) {
         Manifest.Origin origin = new Manifest.Origin(DATA_SET_ID, clusterId, toMillis(day));
         Manifest manifest =
-                new Manifest(Manifest.FORMAT_VERSION, "", "", origin, IdType.INTEGER, List.of(), null, List.of());
+                new Manifest(Manifest.FORMAT_VERSION, "", "", origin, IdType.INTEGER, List.of(), null, List.of(), null);
         inventory.backups().add(new BackupInventory.Item(manifest.createSummary(formatName(day)), origin, defect));
     }
 

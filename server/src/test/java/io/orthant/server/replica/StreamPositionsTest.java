@@ -89,14 +89,7 @@ class StreamPositionsTest extends ReplicaHostFixture {
         assertThat(proposeOperation(new Operation.Ingest(createSeeks(8000, large), null)))
                 .isEqualTo(Outcome.PRODUCER_LIMIT);
         List<StreamChange> seeks = createSeeks(8000, large);
-        for (List<StreamChange> part :
-                seeks.stream().gather(Gatherers.windowFixed(100)).toList()) {
-            if (proposeOperation(new Operation.Ingest(part, null)) != Outcome.DONE) {
-                part.forEach(this::proposeChange);
-                break;
-            }
-        }
-        simulation.runFor(Duration.ofSeconds(3));
+        fillBudget(seeks);
 
         assertThat(proposeChange(StreamChange.ofSeek("new-stream", large))).isEqualTo(Outcome.PRODUCER_LIMIT);
         assertThat(proposeChange(createAdvance(new StreamPosition(1, 20, large.metadata()))))
@@ -109,6 +102,23 @@ class StreamPositionsTest extends ReplicaHostFixture {
                 null));
         simulation.runFor(Duration.ofSeconds(3));
         assertThat(proposeChange(StreamChange.ofSeek("new-stream", large))).isEqualTo(Outcome.DONE);
+    }
+
+    @Test
+    void budgetThatSmallStreamsHaveFilledRefusesASmallOne() {
+        proposeChange(StreamChange.ofSeek("s", START));
+        // Small streams alone would reach StreamTable.MAX_STREAM_COUNT first.
+        assertThat(proposeOperation(new Operation.Ingest(
+                        createSeeks(6000, new StreamPosition(1, 10, "x".repeat(512))), null)))
+                .isEqualTo(Outcome.DONE);
+        fillBudget(IntStream.range(0, 30_000)
+                .mapToObj(index -> StreamChange.ofSeek("small-" + index, START))
+                .toList());
+
+        assertThat(proposeChange(StreamChange.ofSeek("small-stream", START))).isEqualTo(Outcome.PRODUCER_LIMIT);
+        assertThat(listSegments(0)).hasSizeBetween(7000, StreamTable.MAX_STREAM_COUNT - 1);
+        assertThat(proposeChange(createAdvance(new StreamPosition(1, 20, "advanced"))))
+                .isEqualTo(Outcome.DONE);
     }
 
     @Test
@@ -156,6 +166,17 @@ class StreamPositionsTest extends ReplicaHostFixture {
 
         assertThat(state.getStore().countPairs(TagSet.ofName("a"))).isEqualTo(2);
         state.getStore().close();
+    }
+
+    private void fillBudget(List<StreamChange> seeks) {
+        for (List<StreamChange> part :
+                seeks.stream().gather(Gatherers.windowFixed(100)).toList()) {
+            if (proposeOperation(new Operation.Ingest(part, null)) != Outcome.DONE) {
+                part.forEach(this::proposeChange);
+                break;
+            }
+        }
+        simulation.runFor(Duration.ofSeconds(3));
     }
 
     private static List<StreamChange> createSeeks(int streamCount, StreamPosition position) {

@@ -10,10 +10,13 @@ import io.orthant.client.api.Group;
 import io.orthant.client.api.QueryOptions;
 import io.orthant.client.api.Update;
 import io.orthant.kafka.GroupSeeker.Target;
+import io.orthant.server.backup.BackupSummary;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
+import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -98,6 +101,46 @@ class KafkaRightsTest extends KafkaTestBase {
         assertThat(admin.count("first_prefix == 3")).isOne();
     }
 
+    /** The new cluster gets only the last rights of each group, before or after the restore. */
+    @Test
+    void positionSurvivesARestoreAfterTheFirstAndTheLastWritePrefix(@TempDir Path directory) throws Exception {
+        UnaryOperator<LocalClusterOptions> options = defaults -> defaults.withSecurity()
+                .withServerArguments(_ ->
+                        List.of("--backup-dir", directory.resolve("backups").toString()));
+        Map<String, List<String>> lastPrefixes = Map.of("limited", List.of("limited"), "unlimited", List.of());
+        try (LocalCluster source = startCluster(directory.resolve("source"), options);
+                OrthantClient sourceAdmin = source.createClientBuilder().build()) {
+            for (String topic : lastPrefixes.keySet()) {
+                setGroup(sourceAdmin, topic, lastPrefixes.get(topic).isEmpty() ? List.of(topic) : List.of(), false);
+                setGroup(sourceAdmin, topic, lastPrefixes.get(topic), false);
+                sourceAdmin.update(List.of(Update.add("registered", 9)));
+                produceRecords(topic, formatIncrement(topic));
+                try (OrthantClient member = createMember(source, sourceAdmin, topic)) {
+                    new Ingest(topic).withClient(member).runToEnd();
+                }
+            }
+            sourceAdmin.post("/v1/admin/backup", Map.of("name", "first"), BackupSummary.class);
+        }
+
+        try (LocalCluster target = startCluster(directory.resolve("target"), options);
+                OrthantClient targetAdmin = target.createClientBuilder().build()) {
+            setGroup(targetAdmin, "limited", lastPrefixes.get("limited"), false);
+            targetAdmin.post("/v1/admin/restore", Map.of("name", "first"), BackupSummary.class);
+            setGroup(targetAdmin, "unlimited", lastPrefixes.get("unlimited"), false);
+            for (String topic : lastPrefixes.keySet()) {
+                appendRecords(topic, formatIncrement(topic));
+                try (OrthantClient member = createMember(target, targetAdmin, topic)) {
+                    new Ingest(topic).withClient(member).runToEnd();
+                }
+                assertThat(targetAdmin.count(topic + " == 2")).isOne();
+            }
+        }
+    }
+
+    private static String formatIncrement(String tag) {
+        return "{'op':'increment','tag':'" + tag + "','user_id':9,'value':1}";
+    }
+
     @Test
     void earlierTokenDoesNotRepeatWhatALaterOneHasApplied() throws Exception {
         String topic = "earlier_token";
@@ -123,15 +166,25 @@ class KafkaRightsTest extends KafkaTestBase {
     }
 
     private static void setGroup(String name, List<String> writePrefixes, boolean allowsNewUsers) {
-        admin.getAdmin()
+        setGroup(admin, name, writePrefixes, allowsNewUsers);
+    }
+
+    private static void setGroup(
+            OrthantClient adminClient, String name, List<String> writePrefixes, boolean allowsNewUsers) {
+        adminClient
+                .getAdmin()
                 .putGroup(new Group(
                         name, List.of("write"), List.of(), writePrefixes, allowsNewUsers, null, null, List.of()));
     }
 
     private static OrthantClient createMember(String group) throws IOException {
-        return securedCluster
-                .createClientBuilder()
-                .token(admin.getAdmin().createToken(group, List.of(), List.of(group), null, true, null))
+        return createMember(securedCluster, admin, group);
+    }
+
+    private static OrthantClient createMember(LocalCluster target, OrthantClient adminClient, String group)
+            throws IOException {
+        return target.createClientBuilder()
+                .token(adminClient.getAdmin().createToken(group, List.of(), List.of(group), null, true, null))
                 .build();
     }
 }

@@ -201,6 +201,22 @@ class KafkaSeekTest extends KafkaTestBase {
     }
 
     @Test
+    void commitWithinAReplayIsNotFinal() throws Exception {
+        String topic = "stopped_replay";
+        produceRecords(
+                topic,
+                "{'op':'add','tag':'stopped_replay:a','user_id':44}",
+                "{'op':'increment','tag':'stopped_replay','user_id':44,'value':1}");
+        ingestToEnd(topic);
+        seekGroup(topic, new Target.Earliest());
+        assertThatThrownBy(() -> ingestToEnd(topic)).hasMessageContaining("may be applied already");
+        restorePosition(topic, StreamPosition.ABSENT);
+
+        assertThatThrownBy(() -> seekGroup(topic, new Target.GroupOffset()))
+                .hasMessageContaining("offset 1 of stopped_replay-0 is an increment");
+    }
+
+    @Test
     void seekToAFutureTimeIsRefused() throws Exception {
         String topic = "future_time";
         broker.createTopic(topic, 1);
