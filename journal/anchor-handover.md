@@ -21,6 +21,7 @@ So at most one process acts under that identity, with all that it has promised, 
 | The start asks the holder, and counts as a reboot without an answer | The start does not wait. The process resumes the old incarnation whenever the answer arrives | Counterexample on paper: C is down, B and A are stopped, B starts, and A starts a minute later. Nothing has rebooted, yet the range would wait for C. Waiting for the holder without a limit would keep B from `orthant recover` |
 | The handover replaces the step of the demotion | It is the last step, after the drain of requests | Without C, the requests in progress need B's acknowledgements |
 | The demotion goes | It stays at feature version 1, and when every running peer is stopping too | A node of 0.4.0 keeps no anchor, and a dead node holds the version at 1. Two nodes that are stopped together would lose each other's anchors at their reboots. B waits 250 ms for such a peer's notice |
+| Any stop beside an absent voter hands over | Only if every range of B has exactly A and C as its other voters, as in a cluster of three. Otherwise B demotes | The anchor stands for all of B's ranges, so the handover [stopped ranges without C](bugs/handover-stops-other-ranges.md) |
 | The holder stores it under B's identity | Under a random deposit ID | A delayed request, or an old copy of B's disk, would otherwise take the anchor of a later stop |
 | The holder returns it once | It repeats the answer to the same run ID | A lost reply would cost the anchor |
 | | A holder that gets SIGTERM first waits for a deposit that it has granted | Otherwise two stops a few milliseconds apart would turn a plain restart into a reboot |
@@ -28,7 +29,7 @@ So at most one process acts under that identity, with all that it has promised, 
 The file `anchor-holder` is never deleted. A stale one costs a few requests after a later reboot, and a deletion could race with the next stop's write.
 
 Going back from the temporary incarnation to the old one equals a replaced machine that is admitted anew. A range that has admitted the temporary one meanwhile admits the old one again, in two entries.
-The process does not go back if no replica is named under the old one.
+The process does not go back if no replica is named under the old one, or if a range that names the temporary one has a silent voter.
 
 **Rejected: the holder keeps the anchor in its data directory.** It would survive the holder's reboot, but two restored snapshots would then vote without C. It would not help either when the holder is stopped next, since nobody keeps that node's own anchor.
 
@@ -41,6 +42,8 @@ The process does not go back if no replica is named under the old one.
 - Such a stop takes at least 250 ms, and two more fsyncs. Counts and updates run no new code, except one boolean test per Raft message.
 
 ## Checks
+
+The numbers below are from before the restriction to nodes whose ranges have the same voters.
 
 The simulator's rounds with several losses have orderly stops again, and keep their predecessors. A third of the random stops demote. A new scripted round lets a node and its clone ask for one anchor,
 and every round ends with the check that no two processes share an incarnation ID. An excluded node must again exit if it has a replica, or if its seeds name a participant.

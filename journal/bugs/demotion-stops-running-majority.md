@@ -7,6 +7,6 @@ n3 was stopped in order, n2 restarted and so forgot that, and n2 was stopped 10 
 
 **Fix.** n2 [hands its anchor to n1](../anchor-handover.md), and n3 stays a voter. That file has the cost. Storing the notices of stops was not built: it would have fixed only the second case.
 
-**What remains.** Both cases, until an upgrade from 0.4.0 has raised the feature version. And if n1 fails too before n2 is back, n2 and n3 wait for it, as they did after a demotion.
+**What remains.** Both cases, until an upgrade from 0.4.0 has raised the feature version, and [if the ranges of n2 differ in their voters](handover-stops-other-ranges.md), as is usual with more than three nodes. And if n1 fails too before n2 is back, n2 and n3 wait for it, as they did after a demotion.
 
 **Tests.** `AnchorHandoverScenarioTest.rangeServesWhenTheCrashedVoterReturnsFirst` and `rangeServesWhenAVoterReturnsWhoseStopWasForgotten`. Both failed with the handover turned off.

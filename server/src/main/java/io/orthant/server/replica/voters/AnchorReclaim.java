@@ -1,5 +1,6 @@
 package io.orthant.server.replica.voters;
 
+import io.orthant.raft.Configuration;
 import io.orthant.raft.Identity;
 import io.orthant.raft.Member;
 import io.orthant.raft.RaftNode;
@@ -91,10 +92,26 @@ final class AnchorReclaim {
         Position position = reply.position();
         if (position == null || identity.lacksBatch(position.runId(), position.sequence())) {
             LOGGER.info("Node {} has no anchor of this disk; the replicas vote once readmitted", senderNodeId);
+        } else if (host.getReplicas().stream().anyMatch(this::needsCurrentIncarnation)) {
+            LOGGER.info(
+                    "Discarding the anchor from node {}: a range with a silent voter has admitted this process",
+                    senderNodeId);
         } else if (hasVoteUnder(incarnationId)) {
             LOGGER.info("Node {} has returned the anchor, so the replicas keep their votes", senderNodeId);
             host.replaceIncarnation(incarnationId, () -> {});
         }
+    }
+
+    /** Returns whether the range of {@code replica} names this incarnation, and has a silent voter that would block the admission of another. */
+    private boolean needsCurrentIncarnation(Replica replica) {
+        RaftNode raft = replica.getRaft();
+        Configuration configuration = raft.getLog().getLatestConfiguration();
+        Member member = configuration.findMember(raft.getReplicaId());
+        return member != null
+                && member.isHeldBy(raft.getIdentity())
+                && configuration.getVoters().stream()
+                        .anyMatch(voter ->
+                                !voter.equals(member) && host.getChannel().isSilent(voter.nodeId()));
     }
 
     /** Returns whether some replica would be a named voter under {@code incarnationId}, and is none now. */

@@ -20,6 +20,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  * <ul>
  *   <li>If only the link from the leader to that voter is cut, a follower that reaches it takes over.
  *   <li>If it is down, an orderly stop of this node {@linkplain AnchorHandover hands its anchor} to a peer, so that it needs no admission.
- *       If no peer can keep the anchor, the stop has that voter demoted instead.
+ *       If no peer can keep the anchor, or this node's ranges differ in their voters, the stop has that voter demoted instead.
  * </ul>
  */
 public final class SilentVoterHandler {
@@ -176,9 +177,22 @@ public final class SilentVoterHandler {
                 .filter(nodeId -> mayHandOver.getAsBoolean()
                         && !host.getChannel().hasAnnouncedStop(nodeId)
                         && !host.getChannel().isSilent(nodeId)
-                        && !handover.hasRefused(nodeId))
+                        && !handover.hasRefused(nodeId)
+                        && sharesAllRangesWith(nodeId))
                 .findFirst()
                 .orElse(null);
+    }
+
+    /**
+     * Returns whether all replicas have the same two other voters, of which {@code nodeId} is one. A handover gives up the votes in all
+     * ranges, so any other range would depend on the holder even after a restart without a reboot.
+     */
+    private boolean sharesAllRangesWith(String nodeId) {
+        Set<Set<String>> peerSets = replicas.stream()
+                .map(replica ->
+                        listOtherVoters(replica).stream().map(Member::nodeId).collect(Collectors.toSet()))
+                .collect(Collectors.toSet());
+        return peerSets.size() == 1 && peerSets.stream().allMatch(peers -> peers.size() == 2 && peers.contains(nodeId));
     }
 
     /** Requests the demotions that are needed, or else sets {@link #holderNodeId}. Returns whether nothing is left to wait for. */
