@@ -1,18 +1,23 @@
 package io.orthant.testkit.api;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.orthant.server.ExpectedToFail;
 import io.orthant.testkit.cluster.TestCluster;
 import java.io.IOException;
+import java.net.Socket;
+import java.net.URI;
 import java.net.http.HttpClient;
 import java.nio.file.Path;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Writes that succeed with another result than their author meant. Each test has its own tags and users. */
+/** Requests that succeed with another result than their author meant. Each test has its own tags and users. */
 class SilentResultsTest {
     private static final HttpClient HTTP = HttpClient.newHttpClient();
     private static TestCluster cluster;
@@ -78,5 +83,24 @@ class SilentResultsTest {
                         .get("count")
                         .asLong())
                 .isZero();
+    }
+
+    @Test
+    @ExpectedToFail(reason = "a response above 256 KiB has no length", message = "transfer-encoding: chunked")
+    void largeReportIsNotChunkedForHttp10() throws IOException {
+        String rows = IntStream.range(0, 2000)
+                .mapToObj(index -> "5,wide:%0200d\n".formatted(index))
+                .collect(Collectors.joining("", "user_id,tag\n", ""));
+        api.post("/v1/import?format=csv", rows).expectSuccess();
+        URI url = URI.create(api.url());
+
+        try (Socket socket = new Socket(url.getHost(), url.getPort())) {
+            socket.setSoTimeout(60_000);
+            socket.getOutputStream()
+                    .write("GET /v1/breakdown?expression=ALL&prefix=wide:&format=csv HTTP/1.0\r\n\r\n".getBytes(UTF_8));
+
+            assertThat(new String(socket.getInputStream().readNBytes(1000), UTF_8))
+                    .doesNotContain("chunked");
+        }
     }
 }

@@ -163,6 +163,18 @@ class InputFilesTest {
         assertThat(listUsers("piped")).containsExactly(8001, 8002, 8003, 8004);
     }
 
+    @Test
+    @ExpectedToFail(reason = "runs of digits in names compare as numbers", message = "users with the older row")
+    void upsertOfFilesWithDatesOfTwoLengthsKeepsNoOlderRow() throws IOException {
+        client.update(List.of(Update.add("level:older", 9001), Update.remove("level:older", 9001)));
+        writeFile("changes/202701091800.csv", "user_id,level\n9001,older\n");
+        writeFile("changes/20270110.csv", "user_id,level\n9001,newer\n");
+
+        shell.tryOrthant("import", directory.resolve("changes"), "--tag-columns", "level", "--upsert");
+
+        assertThat(listUsers("level:older")).as("users with the older row").isEmpty();
+    }
+
     private static Path writeFile(String name, String text) throws IOException {
         Path file = directory.resolve(name);
         Files.createDirectories(file.getParent());

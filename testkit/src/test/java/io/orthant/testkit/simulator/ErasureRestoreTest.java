@@ -60,6 +60,13 @@ class ErasureRestoreTest {
         assertThat(run.hasGap(backup)).as("gap after the outage").isFalse();
     }
 
+    @Test
+    @ExpectedToFail(reason = "a recreated stream repeats its epoch and offsets", message = "ADD a 1")
+    void restoreOmitsAUserWhomARecreatedStreamHasDeleted() {
+        assertThat(new ErasureRun(1, IdType.INTEGER).restoreAfterRecreatedStream())
+                .isEmpty();
+    }
+
     private static void deleteManyUsers(ErasureRun run) {
         SplittableRandom random = new SplittableRandom(1);
         for (int index = 0; index < 3; index++) {

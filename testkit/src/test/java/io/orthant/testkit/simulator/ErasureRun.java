@@ -11,6 +11,7 @@ import io.orthant.bitmap.ids.UpdateBatch.Kind;
 import io.orthant.bitmap.storage.RangeVersion;
 import io.orthant.client.api.IdType;
 import io.orthant.client.api.StreamChange;
+import io.orthant.client.api.StreamPosition;
 import io.orthant.client.api.StreamsResponse;
 import io.orthant.client.api.Update;
 import io.orthant.raft.Member;
@@ -144,6 +145,30 @@ final class ErasureRun {
         finishConsumers();
         assertThat(listPairs(createBackup())).isEqualTo(expected);
         waitUntilEachLog(log -> log.getFilter().isEmpty());
+    }
+
+    /** Returns the pairs in a restore of a backup with user 1, whom a stream of the same name has deleted since. */
+    Set<String> restoreAfterRecreatedStream() {
+        var _ = createBackup();
+        waitUntilSourcesAreRecorded();
+        createStream(100, createUpdate(Update.Op.ADD, "a", List.of("1")));
+        Backup backup = createBackup();
+        awaitResult(sendRequest(List.of(StreamChange.ofDelete("crm", 1)), List.of()));
+        createStream(1, createUpdate(Update.Op.DELETE, "", List.of("1")));
+        awaitShipping();
+
+        restoreBackup(backup);
+        return listPairs(createBackup());
+    }
+
+    private void createStream(long endOffset, Update update) {
+        awaitResult(sendRequest(List.of(StreamChange.ofSeek("crm", new StreamPosition(1, 0, ""))), List.of()));
+        StreamChange advance = new StreamChange(
+                StreamChange.Op.ADVANCE,
+                "crm",
+                new StreamPosition(1, endOffset, ""),
+                List.of(new StreamChange.ExpectedOffset(0, 0)));
+        awaitResult(sendRequest(List.of(advance), List.of(update)));
     }
 
     void setLocationDown(boolean isDown) {

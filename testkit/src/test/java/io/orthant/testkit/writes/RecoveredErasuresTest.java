@@ -96,6 +96,37 @@ class RecoveredErasuresTest {
         }
     }
 
+    @Test
+    @ExpectedToFail(
+            reason = "a replica from before the first backup has no data set",
+            message = "users after the recovery")
+    void recoveryFromAReplicaThatMissedTheFirstBackupRepeatsTheErasures() throws IOException {
+        try (TestCluster cluster = startCluster(3)) {
+            OrthantClient client = cluster.getClient();
+            cluster.awaitReplication();
+            // Without n3, the acknowledged write is on n1.
+            cluster.killNode("n3");
+            client.update(List.of(Update.add("a", List.of("ann", "suppressed"))));
+            cluster.startNode("n3");
+            cluster.awaitReplication();
+            cluster.killNode("n1");
+            client.update(List.of(Update.add("a", List.of("ann"))));
+            client.post("/v1/admin/backup", Map.of("name", "first"), Map.class);
+            client.suppressUsers(List.of("suppressed"));
+            awaitSuppression("suppressed");
+            cluster.killNode("n2");
+            cluster.killNode("n3");
+            cluster.startNode("n1");
+            try (OrthantClient survivor = cluster.connectToNode("n1")) {
+                recoverCluster(survivor, Map.of("exclude", List.of("n2", "n3"), "confirm", true));
+                // An update waits until the erasures are repeated.
+                survivor.update(List.of(Update.add("a", List.of("ann"))));
+
+                assertThat(survivor.count("ALL")).as("users after the recovery").isOne();
+            }
+        }
+    }
+
     private static void createFirstBackup(TestCluster cluster) {
         cluster.awaitReplication();
         cluster.getClient().post("/v1/admin/backup", Map.of("name", "first"), Map.class);
