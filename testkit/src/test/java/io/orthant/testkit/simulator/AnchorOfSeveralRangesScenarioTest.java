@@ -3,6 +3,7 @@ package io.orthant.testkit.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.orthant.bitmap.IdInterval;
+import io.orthant.server.ExpectedToFail;
 import io.orthant.server.replica.protocol.ReplicaMessages.AnchorDeposit;
 import io.orthant.server.replica.protocol.ReplicaMessages.StopAcknowledgement;
 import java.util.List;
@@ -57,6 +58,14 @@ class AnchorOfSeveralRangesScenarioTest {
         killNode("n3");
 
         startNode("n1");
+
+        assertServes(IdInterval.ALL);
+    }
+
+    @Test
+    @ExpectedToFail(reason = "the stop has demoted n3", message = "update of .0, end.")
+    void rangeServesWhenTheAbsentVoterReturnsFirst() {
+        stopBesideAbsentVoter(List.of("n1", "n2", "n4"));
 
         assertServes(IdInterval.ALL);
     }
