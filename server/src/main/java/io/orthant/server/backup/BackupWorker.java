@@ -313,7 +313,7 @@ final class BackupWorker {
         FileEntry file = task.file();
         // The coordinator announces string IDs, whose positions are uniform.
         if (view.getIdType() != IdType.STRING) {
-            DenseRegions regions = new DenseRegions();
+            DenseRegions regions = new DenseRegions(true);
             RangeFile.readFile(directory, file, regions::addBatch, execution::checkNotAbandoned);
             regions.announceRegions(admin);
         }

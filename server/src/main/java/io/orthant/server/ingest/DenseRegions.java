@@ -52,14 +52,23 @@ public final class DenseRegions {
     private final Set<Long> announcedKeys = new HashSet<>();
 
     private final DistinctTagCounter tagCounter = new DistinctTagCounter();
+    private final boolean allowsNewUsers;
     private int bucketBits = MIN_BUCKET_BITS;
     private long unannouncedBytes;
+
+    /** @param allowsNewUsers if false, the IDs of a batch do not show where data will be stored, so no region is announced */
+    public DenseRegions(boolean allowsNewUsers) {
+        this.allowsNewUsers = allowsNewUsers;
+    }
 
     boolean hasUnannouncedData() {
         return unannouncedBytes >= MIN_REGION_BYTES;
     }
 
     public void addBatch(UpdateBatch batch) {
+        if (!allowsNewUsers) {
+            return;
+        }
         long key = -1;
         Region bucket = null;
         for (UpdateBatch.Cursor update = batch.openCursor(); update.next(); ) {

@@ -53,7 +53,7 @@ final class EventLoader implements ImportBatch.Sink, Closeable {
     private final BatchSender sender;
     private final PairSummer summer;
     private final Supplier<BatchSpool> spoolFactory;
-    private final DenseRegions regions = new DenseRegions();
+    private final DenseRegions regions;
     private final List<Part> parts = new ArrayList<>();
 
     /** Empty unless the replace names its targets, which increments and a replace of a prefix do not. */
@@ -68,6 +68,7 @@ final class EventLoader implements ImportBatch.Sink, Closeable {
             Supplier<BatchSpool> spoolFactory,
             Executor executor) {
         this.context = context;
+        regions = new DenseRegions(options.scope().allowsNewUsers());
         this.options = options;
         this.sender = sender;
         this.spoolFactory = spoolFactory;

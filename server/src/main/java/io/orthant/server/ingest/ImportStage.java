@@ -3,6 +3,7 @@ package io.orthant.server.ingest;
 import io.orthant.client.ErrorCode;
 import io.orthant.client.OrthantException;
 import io.orthant.server.ingest.batch.ImportBatch;
+import io.orthant.server.ingest.batch.ImportOptions;
 import io.orthant.server.placement.cluster.ClusterAdmin;
 import io.orthant.server.runtime.Disk;
 import java.io.Closeable;
@@ -29,7 +30,7 @@ final class ImportStage implements ImportBatch.Sink, Closeable {
     static final String REMOVAL_REMEDY = "; list only the final members, or import the rows without a replace";
 
     private final BatchSpool spool;
-    private final DenseRegions regions = new DenseRegions();
+    private final DenseRegions regions;
     private final ClusterAdmin admin;
     private final LongSupplier bodyByteCount;
     private final ImportBatch.Sink sink;
@@ -43,9 +44,10 @@ final class ImportStage implements ImportBatch.Sink, Closeable {
             long importId,
             ClusterAdmin admin,
             LongSupplier bodyByteCount,
-            boolean replaces,
+            ImportOptions options,
             ImportBatch.Sink sink) {
-        this.replaces = replaces;
+        this.replaces = options.replaces();
+        this.regions = new DenseRegions(options.scope().allowsNewUsers());
         this.spool = new BatchSpool(disk, importId);
         this.admin = admin;
         this.bodyByteCount = bodyByteCount;

@@ -231,7 +231,7 @@ public final class Importer {
                         nextImportId.getAndIncrement(),
                         admin,
                         () -> Math.max(body.getByteCount(), expandedBytes.get()),
-                        options.replaces(),
+                        options,
                         sink)) {
             ImportBatch.Sink checkedStage = batch -> {
                 options.scope().checkBatch(batch.updates());

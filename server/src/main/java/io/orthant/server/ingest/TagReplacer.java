@@ -83,7 +83,7 @@ final class TagReplacer implements ImportBatch.Sink, AutoCloseable {
         long pairCount = sender.awaitBatches();
         TagReplacement current = provideReplacement();
         if (!allowsShrink) {
-            awaitResult(current.checkShrinkage());
+            awaitResult(current.checkShrinkage(sender.getOptions().readScope()));
         }
         ReplacedPrefix prefix = sender.getOptions().replacedPrefix();
         // A node of release 0.4.0 would refuse the ID in a further part.

@@ -7,6 +7,7 @@ import io.orthant.client.FailedRange;
 import io.orthant.client.OrthantException;
 import io.orthant.client.api.ImportFormat;
 import io.orthant.client.api.TableColumns;
+import io.orthant.server.coordinator.read.context.ReadScope;
 import io.orthant.server.coordinator.write.protocol.TagScope;
 import io.orthant.server.coordinator.write.protocol.WriteOptions;
 import io.orthant.server.ingest.batch.IdScheme;
@@ -62,6 +63,7 @@ class ImporterTest {
                 false,
                 WriteOptions.withTimeout(Duration.ofSeconds(1)),
                 new TagScope(null, true),
+                ReadScope.UNLIMITED,
                 true,
                 0,
                 () -> false,

@@ -11,6 +11,7 @@ import io.orthant.client.api.Group;
 import io.orthant.client.api.Json;
 import io.orthant.client.api.QueryOptions;
 import io.orthant.client.api.SmallAudienceException;
+import io.orthant.server.ExpectedToFail;
 import io.orthant.server.security.Principal;
 import io.orthant.testkit.cluster.TestCluster;
 import java.io.IOException;
@@ -472,6 +473,34 @@ class GroupsTest {
         ApiClient brief = createToken("brief", "'roles': ['count'], 'expires_in_seconds': 1");
         Thread.sleep(1100);
         brief.get("/v1/tags").expectProblem(401, "unauthenticated", "expired");
+    }
+
+    @Test
+    void refusedReplaceStatesNoSizeBelowTheMinimum() {
+        update("add", "own/shrinking", FEW_COUNT, "");
+        String target = "/v1/import?format=ids&mode=replace&tag=own/shrinking";
+
+        admin.post(target, "0\n").expectProblem(400, "invalid_request", "from 7 to 1 members");
+        limited.post(target, "0\n")
+                .expectProblem(400, "invalid_request", "from fewer than 10 to fewer than 10 members");
+        admin.post("/v1/tags/drop", "{'tag': 'own/shrinking'}").expectSuccess();
+    }
+
+    @Test
+    void auditsExportPlans() throws IOException {
+        limited.post("/v1/export/plan", "{'expression': 'team/d:2', 'from_id': 0, 'to_id': 2}")
+                .expectSuccess();
+
+        assertThat(Files.readAllLines(cluster.getDataDirectory("n1").resolve("audit.log")))
+                .anySatisfy(event -> assertThat(event).contains("POST /v1/export/plan", "team/d:2", "started"));
+    }
+
+    @Test
+    @ExpectedToFail(reason = "only the whole audience is compared with the minimum", message = "count.:1[,}]")
+    void exportPlanOfOneUserStatesNoCount() {
+        assertThat(limited.post("/v1/export/plan", "{'expression': 'team/all', 'from_id': 0, 'to_id': 1}")
+                        .getText())
+                .doesNotContain("\"count\":1");
     }
 
     private static void sendReads(ApiClient client, String expression, BiConsumer<String, ApiClient.Reply> check) {

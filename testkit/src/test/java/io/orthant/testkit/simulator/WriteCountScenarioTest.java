@@ -7,6 +7,7 @@ import io.orthant.bitmap.IdInterval;
 import io.orthant.bitmap.expression.TagSet;
 import io.orthant.bitmap.ids.IdSet;
 import io.orthant.bitmap.ids.UpdateBatch;
+import io.orthant.server.coordinator.read.context.ReadScope;
 import io.orthant.server.coordinator.tags.TagReplacement;
 import io.orthant.server.coordinator.write.WriteCoordinator;
 import io.orthant.server.coordinator.write.protocol.WriteMessages;
@@ -91,7 +92,7 @@ class WriteCountScenarioTest {
             assertThat(awaitResult(replacement.addMembers(
                             createAddition("upload", toIds(2, 5, 6)).restrictToKnownUsers())))
                     .isEqualTo(2);
-            awaitResult(replacement.checkShrinkage());
+            awaitResult(replacement.checkShrinkage(ReadScope.UNLIMITED));
             awaitResult(replacement.commit());
         }
     }
@@ -116,10 +117,10 @@ class WriteCountScenarioTest {
         waitUntilEvicted("list:a");
 
         if (stagedCount == 30_000) {
-            assertThatThrownBy(() -> awaitResult(replacement.checkShrinkage()))
+            assertThatThrownBy(() -> awaitResult(replacement.checkShrinkage(ReadScope.UNLIMITED)))
                     .hasMessageContaining("from 60002 to 30000");
         } else {
-            awaitResult(replacement.checkShrinkage());
+            awaitResult(replacement.checkShrinkage(ReadScope.UNLIMITED));
         }
     }
 

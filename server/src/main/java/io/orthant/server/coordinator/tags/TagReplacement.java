@@ -6,6 +6,7 @@ import io.orthant.bitmap.ids.UpdateBatch;
 import io.orthant.client.ErrorCode;
 import io.orthant.client.OrthantException;
 import io.orthant.server.codec.Checksums;
+import io.orthant.server.coordinator.read.context.ReadScope;
 import io.orthant.server.replica.tags.TargetSizes;
 import java.nio.charset.StandardCharsets;
 import java.util.HexFormat;
@@ -46,7 +47,7 @@ public final class TagReplacement {
     }
 
     /** Fails with {@code invalid_request} if a commit would leave a named tag, or the tags of a prefix, with less than half of its pairs. */
-    public CompletableFuture<Void> checkShrinkage() {
+    public CompletableFuture<Void> checkShrinkage(ReadScope scope) {
         return transaction.measureTargets().thenAccept(ranges -> {
             List<TagSet> measuredTargets = TargetSizes.listTargets(targets);
             for (int index = 0; index < measuredTargets.size(); index++) {
@@ -57,7 +58,7 @@ public final class TagReplacement {
                     stagedCount += range.stagedCounts()[index];
                 }
                 if (2 * stagedCount < currentCount) {
-                    throw createShrinkageError(measuredTargets.get(index), currentCount, stagedCount);
+                    throw createShrinkageError(measuredTargets.get(index), currentCount, stagedCount, scope);
                 }
             }
         });
@@ -80,7 +81,8 @@ public final class TagReplacement {
         });
     }
 
-    private static OrthantException createShrinkageError(TagSet target, long currentCount, long stagedCount) {
+    private static OrthantException createShrinkageError(
+            TagSet target, long currentCount, long stagedCount, ReadScope scope) {
         String text = TagNames.describe(target.streamStrings().findFirst().orElseThrow());
         String name = !target.names().isEmpty()
                 ? "the tag " + text
@@ -91,7 +93,8 @@ public final class TagReplacement {
                                         target.intervals().getFirst().toString());
         return new OrthantException(
                 ErrorCode.INVALID_REQUEST,
-                "the replace would shrink " + name + " from " + currentCount + " to " + stagedCount
+                "the replace would shrink " + name + " from " + scope.describeCount(currentCount) + " to "
+                        + scope.describeCount(stagedCount)
                         + " members, which is less than half, as after a failed export or with a file of only the"
                         + " changed rows; if the input is complete, pass allow_shrink=true");
     }

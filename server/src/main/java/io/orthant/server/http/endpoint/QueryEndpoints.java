@@ -183,13 +183,8 @@ public final class QueryEndpoints {
                 createExport("/users", this::listUsers, EXPRESSION, LIMIT),
                 createExport(
                         "/export", this::exportUsers, EXPRESSION, Fields.EXPORT_FORMAT, END_MARKER, Fields.VERSION),
-                Endpoint.ofApi(
-                        "/export/plan",
-                        Role.EXPORT,
-                        Input.JSON,
-                        addQueryFields(EXPRESSION),
-                        Execution.BLOCKING,
-                        this::planExport));
+                // The plan of a narrow interval tells whether a user is in the audience.
+                createExport("/export/plan", this::planExport, EXPRESSION));
     }
 
     private Endpoint createCount(String path, Execution execution, Query query, Field<?>... fields) {

@@ -372,6 +372,7 @@ public final class WriteEndpoints {
                 parameters.getOrDefault(Fields.ALLOW_SHRINK, false),
                 getWriteOptions(request, DEFAULT_IMPORT_TIMEOUT),
                 getScope(request),
+                Objects.requireNonNull(request.getPrincipal()).toReadScope(),
                 Overflows.disclosesPairs(request),
                 request.getClientId(),
                 request::isDisconnected,

@@ -4,6 +4,7 @@ import io.orthant.bitmap.expression.TagInterval;
 import io.orthant.client.api.ImportFormat;
 import io.orthant.client.api.ReplacedPrefix;
 import io.orthant.client.api.TableColumns;
+import io.orthant.server.coordinator.read.context.ReadScope;
 import io.orthant.server.coordinator.write.protocol.TagScope;
 import io.orthant.server.coordinator.write.protocol.WriteOptions;
 import java.util.function.BooleanSupplier;
@@ -19,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param allowsEmpty whether a replace accepts an input that adds no user
  * @param allowsShrink whether a replace may leave a target with less than half of its pairs; {@code allowsEmpty} implies it
  * @param write its timeout limits the wait for each acknowledgement, and its producer fences earlier attempts
+ * @param readScope limits the sizes of tags that an error may state
  * @param disclosesOverflows whether an error may name an increment that has overflowed, and their number
  * @param clientId the client that the node charges for the work
  * @param isAbandoned returns true once the client has disconnected
@@ -36,6 +38,7 @@ public record ImportOptions(
         boolean allowsShrink,
         WriteOptions write,
         TagScope scope,
+        ReadScope readScope,
         boolean disclosesOverflows,
         long clientId,
         BooleanSupplier isAbandoned,

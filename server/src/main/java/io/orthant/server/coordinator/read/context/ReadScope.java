@@ -5,6 +5,7 @@ import io.orthant.bitmap.expression.ExpressionParser;
 import io.orthant.bitmap.expression.TagNames;
 import io.orthant.client.ErrorCode;
 import io.orthant.client.OrthantException;
+import io.orthant.client.api.Disclosure;
 import io.orthant.server.coordinator.read.protocol.Operand;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -88,6 +89,11 @@ public record ReadScope(List<String> prefixes, long minAudienceSize) {
     /** Returns {@code count}, or null if it must be withheld. */
     public @Nullable Long discloseCount(long count) {
         return count < minAudienceSize ? null : count;
+    }
+
+    /** Returns {@code count} as text for an error, or the minimum size if it must be withheld. */
+    public String describeCount(long count) {
+        return discloseCount(count) == null ? Disclosure.describeWithheld(minAudienceSize) : Long.toString(count);
     }
 
     public List<@Nullable Long> discloseCounts(long[] counts) {
