@@ -22,4 +22,4 @@ A restore from a cluster with larger heaps can leave nodes above the limit. They
 
 ## Test
 
-`TagLimitTest.restoreLoadsTagsUpToThreeTimesTheLimit` fails without the fix.
+`TagLimitTest.restoreLoadsTagsUpToAQuarterOfTheHeap` fails without the fix. [A later fix](restore-exhausts-heap-with-names.md) lowered the bound to a quarter of the heap.

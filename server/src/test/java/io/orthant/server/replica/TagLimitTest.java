@@ -186,7 +186,7 @@ class TagLimitTest extends AdmissionFixture {
     }
 
     @Test
-    void restoreLoadsTagsUpToThreeTimesTheLimit() {
+    void restoreLoadsTagsUpToAQuarterOfTheHeap() {
         assertThat(proposeOnce(new Operation.Restore(1, new RestoreStep.Claim())))
                 .isEqualTo(Outcome.DONE);
         assertThat(proposeOnce(new Operation.Restore(1, new RestoreStep.Close(7))))
@@ -197,7 +197,7 @@ class TagLimitTest extends AdmissionFixture {
             tagCount += 9_000;
         }
 
-        assertThat(tagCount).isEqualTo(117_000);
+        assertThat(tagCount).isEqualTo(54_000);
     }
 
     @Test

@@ -30,8 +30,11 @@ public final class TagBudget {
 
     private static final int COARSE_BOUND_DIVISOR = 8;
 
-    /** A node that lags can exceed its limit, and a rebuilt or restored node must hold the result. */
+    /** A node that lags can exceed its limit, and a rebuilt node must hold the result. */
     private static final int SNAPSHOT_LIMIT_FACTOR = 3;
+
+    /** For writes that may exceed the limit. Applying and checkpointing them needs heap too, which a small heap lacks at 200%. */
+    private static final int RECOVERY_LIMIT_PERCENT = 150;
 
     /** Returns the heap that a name adds, which is 0 if it is not new. */
     private interface NameCost {
@@ -67,9 +70,9 @@ public final class TagBudget {
         return Math.max(0, limitBytes - usedBytes);
     }
 
-    /** Returns the heap that the names of a snapshot or a restore may take. */
+    /** Returns the heap that the names of a restore, or the masks of a replace, may take. */
     long getFreeRecoveryBytes() {
-        return Math.max(0, SNAPSHOT_LIMIT_FACTOR * limitBytes - usedBytes);
+        return Math.max(0, limitBytes * RECOVERY_LIMIT_PERCENT / 100 - usedBytes);
     }
 
     public long getReservedBytes() {
@@ -81,7 +84,7 @@ public final class TagBudget {
     }
 
     public boolean admitsReplica() {
-        return getFreeRecoveryBytes() > 0;
+        return usedBytes < SNAPSHOT_LIMIT_FACTOR * limitBytes;
     }
 
     public void reserveBytes(long byteCount) {
