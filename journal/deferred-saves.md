@@ -29,7 +29,9 @@ The save slows down with other bulk work when counts queue.
 
 ## What remains
 
-An increment of the target, or a put of over 8,192 values, during the evaluation needs its members, and blocks the range for the rest of it.
+An increment of the target, or a put, during the evaluation waits for the rest of it, with the range's later entries.
+At first such an update finished the evaluation itself, under the range's lock and on the only worker of updates. An independent tester (a model), area `storage`, saw counts and other ranges' updates fail for 5 s, which 0.4.0 had served.
+The `Applier` now holds that run back (`DeferredSaveTest.incrementOfItsTargetWaitsForALongSaveOutsideARun`).
 
 **The test passed by chance at first.** A slice costs no simulated time, so the save ended about as fast as the next update's acknowledgement, and an unrelated change of the random delays reversed the two by 0.4 ms.
 Its bulk slices now take 100 ms each. The assertions are unchanged, and it still fails if the save is evaluated in the entry.

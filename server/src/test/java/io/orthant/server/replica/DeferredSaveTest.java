@@ -75,6 +75,23 @@ class DeferredSaveTest extends AdmissionFixture {
                 .containsOnly((long) CHUNK_COUNT * IdSet.CHUNK_SIZE - 1);
     }
 
+    /** An update run that finished the evaluation would hold the lock of the range's counts, and a worker of all ranges. */
+    @Test
+    void incrementOfItsTargetWaitsForALongSaveOutsideARun() {
+        assertThat(proposeOnce(createUpdate(Kind.ADD, "source", createUsers()))).isEqualTo(Outcome.DONE);
+        machines.values().forEach(machine -> machine.setBulkDelayNanos(Duration.ofMillis(100).toNanos()));
+        CompletableFuture<Outcome> save = startOperation(
+                "n1", 0, new Operation.ChangeTags(new TagStep.Stage(1, TagOperation.Save.parse("saved", EXPRESSION))));
+        simulation.runFor(Duration.ofMillis(20));
+        UpdateBatch increment = new UpdateBatch.Builder()
+                .appendValues(Kind.INCREMENT, "saved", new IdValues(IdSet.of(1), new long[] {5}))
+                .build();
+
+        assertThat(proposeOnce(new Operation.Update(increment.getBytes()))).isEqualTo(Outcome.DONE);
+
+        assertThat(save).isCompletedWithValue(Outcome.DONE);
+    }
+
     @Test
     @ExpectedToFail(
             reason = "an increment of a save's target needs the saved members",

@@ -35,6 +35,7 @@ import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -100,6 +101,9 @@ public final class Applier {
     private final Runnable retry;
     private final Queue<Runnable> exclusiveTasks = new ArrayDeque<>();
     private final ApplyLock lock;
+
+    /** The tags of the saves whose evaluation has not ended. A worker adds to it. */
+    private final Queue<String> deferredTags = new ConcurrentLinkedQueue<>();
     private RangeState state;
     private Owner owner = Owner.LOOP;
     private ReadView view;
@@ -239,6 +243,10 @@ public final class Applier {
         boolean isLarge = isUpdateRun
                 ? entries.stream().anyMatch(entry -> entry.payload().length > MemoryBudget.SMALL_ENTRY_BYTES)
                 : entryBytes > MemoryBudget.SMALL_ENTRY_BYTES;
+        // Such a run would finish the evaluation itself, while it holds the lock of the counts and a worker of all ranges.
+        if (isUpdateRun && !deferredTags.isEmpty() && EntryRuns.changesValues(entries, deferredTags)) {
+            return;
+        }
         if (!budget.admitsEntries(isLarge, retry) || (isLarge && mustWaitForMemory())) {
             return;
         }
@@ -407,7 +415,7 @@ public final class Applier {
             announceTagSwitch(commands.get(offset));
             results.add(state.apply(entries.get(offset), commands.get(offset)));
             if (results.getLast() instanceof RangeState.Result.Deferred deferred) {
-                startDeferredCount(deferred);
+                startDeferredCount(deferred, EntryRuns.getSavedTag(commands.get(offset)));
             }
             if (state.getStore().getUnsavedBytes() >= maxDeltaBytes
                     || (offset + 1 < commands.size() && mustWaitForRenumbering(commands.get(offset + 1)))
@@ -419,14 +427,20 @@ public final class Applier {
     }
 
     /** Every replica evaluates the save at once, so that its switch need not. */
-    private void startDeferredCount(RangeState.Result.Deferred deferred) {
+    private void startDeferredCount(RangeState.Result.Deferred deferred, String tag) {
+        deferredTags.add(tag);
         environment.workers().getScheduler().getSharedAccount(Priority.BULK, 0).submitTask(() -> {
             boolean hasEnded = deferred.count().runSlice();
             if (hasEnded) {
                 environment
                         .loop()
-                        .execute(() ->
-                                deferred.completion().complete(deferred.count().getCount()));
+                        .execute(() -> {
+                            deferredTags.remove(tag);
+                            deferred.completion().complete(deferred.count().getCount());
+                            if (!isClosed) {
+                                retry.run();
+                            }
+                        });
             }
             return hasEnded;
         });

@@ -6,7 +6,11 @@ import io.orthant.raft.RaftLog;
 import io.orthant.server.replica.range.Command;
 import io.orthant.server.replica.state.RangeState;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
+import io.orthant.server.replica.range.Operation;
+import io.orthant.server.replica.tags.TagOperation;
+import io.orthant.server.replica.tags.TagStep;
 import org.jspecify.annotations.Nullable;
 
 /** Decides which committed entries form the next run of an {@link Applier}, and decodes them. */
@@ -51,6 +55,30 @@ final class EntryRuns {
             commands.add(RangeState.decodeCommand(entry));
         }
         return commands;
+    }
+
+    /** Returns whether one of {@code entries} puts or increments values of one of {@code tags}. */
+    static boolean changesValues(List<Entry> entries, Collection<String> tags) {
+        for (Command command : decodeCommands(entries)) {
+            for (UpdateBatch batch : command == null ? List.<UpdateBatch>of() : command.listBatches()) {
+                for (UpdateBatch.Cursor update = batch.openCursor(); update.next(); ) {
+                    if (update.getKind().hasValues() && tags.contains(update.getTag())) {
+                        return true;
+                    }
+                }
+            }
+        }
+        return false;
+    }
+
+    /** Returns {@link UpdateBatch#NO_TAG} unless {@code command} stages a save. */
+    static String getSavedTag(@Nullable Command command) {
+        if (command instanceof Command.ApplyWrite write
+                && write.write().operation() instanceof Operation.ChangeTags(TagStep.Stage stage)
+                && stage.operation() instanceof TagOperation.Save save) {
+            return save.tag();
+        }
+        return UpdateBatch.NO_TAG;
     }
 
     static long countPairs(@Nullable Command command) {
