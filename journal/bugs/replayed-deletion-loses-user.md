@@ -20,3 +20,6 @@ follows a seek backwards, it is included for the users that an overlapping, pass
 within one spanning batch, and only the replay has read the second deletion, the user is back until the next replay. Records of 0.4.0 have no source, and apply as before.
 
 **Tests.** `ErasureRestoreTest.replaysDoNotChangeWhatLaterRestoresYield` failed for all 12 seeds without the sources. It did not notice the highest offset, which `ErasureLogTest` checks. Also `ReplayedErasuresTest`.
+
+**A regression of this fix,** found by an independent tester (a model), area `backup`: a stream that is deleted and created again repeats its epoch and offsets, so a restore took its new erasures for included.
+A later erasure of the backup's own cluster cannot be a replay in the same epoch, and now always applies (`ErasureArchiveTest.erasureOfARecreatedStreamIsLaterThanTheBackup`).

@@ -234,6 +234,10 @@ public final class ErasureChain {
                 .toList();
     }
 
+    boolean isBackupCluster(long clusterId) {
+        return getRelation(clusterId) == Relation.SAME;
+    }
+
     private Relation getRelation(long clusterId) {
         return relationsByClusterId.getOrDefault(clusterId, Relation.UNORDERED);
     }

@@ -58,6 +58,11 @@ final class ReplayedErasures {
         return ids;
     }
 
+    /** Returns whether the backup's position of some user of {@code erasure} has passed its batch. */
+    boolean hasPassedUsers(Erasure erasure, ErasureSource source) {
+        return source.endOffset() <= getPositions(source).getMaxOffset() && !selectPassedUsers(erasure, source).isEmpty();
+    }
+
     private IdSet selectPassedUsers(Erasure erasure, ErasureSource source) {
         PositionMap positions = getPositions(source);
         TreeSet<Long> bounds =

@@ -3,6 +3,8 @@ package io.orthant.server.backup;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
+import io.orthant.client.api.StreamPosition;
+import io.orthant.client.api.StreamSegment;
 import io.orthant.bitmap.IdInterval;
 import io.orthant.bitmap.ids.IdSet;
 import io.orthant.bitmap.ids.IdSets;
@@ -228,6 +230,17 @@ class ErasureArchiveTest {
                 .containsExactly(bob);
     }
 
+    @Test
+    void erasureOfARecreatedStreamIsLaterThanTheBackup() {
+        Map<String, Long> source = Map.of("\u0005epoch/crm", 1L, "\u0005end/crm", 1L);
+        Erasure erasure = new Erasure(8, Erasure.Kind.DELETE, IdSet.of(1).toBytes(), source);
+        ErasureFile file = new ErasureFile(1, CLUSTER_ID, DAY_MILLIS, List.of(new ErasureFile.Part(IdInterval.ALL, List.of(erasure))));
+        ErasureChain chain = new ErasureChain(List.of(file), createManifest(1, 7).origin());
+        List<StreamSegment> positions = List.of(new StreamSegment("crm", 0, null, new StreamPosition(1, 100, "")));
+
+        assertThat(filterUsers(chain, positions, IdSet.of(1, 2)).toArray()).containsExactly(2);
+    }
+
     private Path findErasureFile() throws IOException {
         try (Stream<Path> files = Files.walk(root)) {
             return files.filter(path -> path.toString().endsWith(".erasures"))
@@ -258,10 +271,14 @@ class ErasureArchiveTest {
     }
 
     private static IdSet filterUsers(ErasureChain chain, IdSet userIds) {
+        return filterUsers(chain, List.of(), userIds);
+    }
+
+    private static IdSet filterUsers(ErasureChain chain, List<StreamSegment> positions, IdSet userIds) {
         UpdateBatch batch = new UpdateBatch.Builder()
                 .append(UpdateBatch.Kind.ADD, "a", userIds)
                 .build();
-        UpdateBatch.Cursor update = new LaterErasures(chain, IdInterval.ALL, 7, List.of())
+        UpdateBatch.Cursor update = new LaterErasures(chain, IdInterval.ALL, 7, positions)
                 .filterBatch(batch)
                 .openCursor();
         assertThat(update.next()).isTrue();
