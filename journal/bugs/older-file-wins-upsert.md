@@ -8,7 +8,7 @@
 
 **Fix.** Both use `SourceList.NAME_ORDER`, which compares digits as numbers. An archive with two entries of one name is refused, since `ZipFile` opens entries by name.
 
-That order misread hexadecimal counters and UUIDs, which 0.4.0 had in order, as a tester of the fix saw. So names of one length sort as text (`SourceListTest.ordersNamesOfOneLengthAsText`).
+That order misread hexadecimal counters and UUIDs, which 0.4.0 had in order, as a tester of the fix saw. So names of one length sort as text (`SourceListTest.ordersNamesOfOneLengthAsText`), and so do the digits after the eighth, for dates with and without a time (`InputFilesTest.upsertOfFilesWithDatesOfTwoLengthsKeepsNoOlderRow`).
 
 A shell pattern has the same fault, and the command cannot tell it from typed arguments. Sorting the arguments would override an order that the user meant, and refusing each list such as
 `part-10 part-2` would refuse ordinary exports. So `ArgumentOrderCheck` refuses only if a longer number precedes a shorter one *and* a user has rows in two files that are out of order.

@@ -31,6 +31,14 @@ final class ArgumentOrderCheck {
 
     /** @throws IllegalArgumentException if a longer number precedes a shorter one, and a user has rows in two files that are out of order */
     void checkOrder() {
+        // Such names have fields of a fixed width, as hexadecimal counters do, and sort as text.
+        if (sources.stream()
+                        .map(source -> source.location().length())
+                        .distinct()
+                        .count()
+                == 1) {
+            return;
+        }
         if (IntStream.range(1, sources.size())
                 .noneMatch(index -> hasLongerNumber(
                         sources.get(index - 1).location(), sources.get(index).location()))) {

@@ -75,7 +75,12 @@ public final class LaterErasures {
             }
             for (ErasureFile.Part part : file.parts()) {
                 if (part.interval().overlaps(interval)) {
-                    candidates.addAll(readPart(file.clusterId(), chain.isBackupCluster(file.clusterId()), part, includedSequence, replayed));
+                    candidates.addAll(readPart(
+                            file.clusterId(),
+                            chain.isBackupCluster(file.clusterId()),
+                            part,
+                            includedSequence,
+                            replayed));
                 }
             }
         }
@@ -181,7 +186,11 @@ public final class LaterErasures {
 
     /** Returns the erasures after {@code lastSequence}, and gives all that have a source to {@code replayed}. */
     private static List<Candidate> readPart(
-            long clusterId, boolean isBackupCluster, ErasureFile.Part part, long lastSequence, ReplayedErasures replayed) {
+            long clusterId,
+            boolean isBackupCluster,
+            ErasureFile.Part part,
+            long lastSequence,
+            ReplayedErasures replayed) {
         List<Candidate> candidates = new ArrayList<>();
         SortedMap<String, Long> offsets = new TreeMap<>();
         for (Erasure erasure : part.erasures()) {
@@ -191,7 +200,10 @@ public final class LaterErasures {
             }
             ErasureSource source = ErasureSource.findSource(offsets);
             // Within one cluster, an epoch's offsets repeat only if its stream was deleted and created again.
-            if (source != null && isBackupCluster && erasure.sequence() > lastSequence && replayed.hasPassedUsers(erasure, source)) {
+            if (source != null
+                    && isBackupCluster
+                    && erasure.sequence() > lastSequence
+                    && replayed.hasPassedUsers(erasure, source)) {
                 source = null;
             }
             if (source != null) {

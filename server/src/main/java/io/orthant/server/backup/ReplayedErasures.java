@@ -60,7 +60,8 @@ final class ReplayedErasures {
 
     /** Returns whether the backup's position of some user of {@code erasure} has passed its batch. */
     boolean hasPassedUsers(Erasure erasure, ErasureSource source) {
-        return source.endOffset() <= getPositions(source).getMaxOffset() && !selectPassedUsers(erasure, source).isEmpty();
+        return source.endOffset() <= getPositions(source).getMaxOffset()
+                && !selectPassedUsers(erasure, source).isEmpty();
     }
 
     private IdSet selectPassedUsers(Erasure erasure, ErasureSource source) {

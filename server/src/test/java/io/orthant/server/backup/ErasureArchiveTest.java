@@ -3,14 +3,14 @@ package io.orthant.server.backup;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
-import io.orthant.client.api.StreamPosition;
-import io.orthant.client.api.StreamSegment;
 import io.orthant.bitmap.IdInterval;
 import io.orthant.bitmap.ids.IdSet;
 import io.orthant.bitmap.ids.IdSets;
 import io.orthant.bitmap.ids.StringId;
 import io.orthant.bitmap.ids.UpdateBatch;
 import io.orthant.client.api.IdType;
+import io.orthant.client.api.StreamPosition;
+import io.orthant.client.api.StreamSegment;
 import io.orthant.server.ExpectedToFail;
 import io.orthant.server.replica.erasures.Erasure;
 import io.orthant.server.replica.erasures.UserDigests;
@@ -234,8 +234,10 @@ class ErasureArchiveTest {
     void erasureOfARecreatedStreamIsLaterThanTheBackup() {
         Map<String, Long> source = Map.of("\u0005epoch/crm", 1L, "\u0005end/crm", 1L);
         Erasure erasure = new Erasure(8, Erasure.Kind.DELETE, IdSet.of(1).toBytes(), source);
-        ErasureFile file = new ErasureFile(1, CLUSTER_ID, DAY_MILLIS, List.of(new ErasureFile.Part(IdInterval.ALL, List.of(erasure))));
-        ErasureChain chain = new ErasureChain(List.of(file), createManifest(1, 7).origin());
+        ErasureFile file = new ErasureFile(
+                1, CLUSTER_ID, DAY_MILLIS, List.of(new ErasureFile.Part(IdInterval.ALL, List.of(erasure))));
+        ErasureChain chain =
+                new ErasureChain(List.of(file), createManifest(1, 7).origin());
         List<StreamSegment> positions = List.of(new StreamSegment("crm", 0, null, new StreamPosition(1, 100, "")));
 
         assertThat(filterUsers(chain, positions, IdSet.of(1, 2)).toArray()).containsExactly(2);

@@ -79,7 +79,9 @@ class DeferredSaveTest extends AdmissionFixture {
     @Test
     void incrementOfItsTargetWaitsForALongSaveOutsideARun() {
         assertThat(proposeOnce(createUpdate(Kind.ADD, "source", createUsers()))).isEqualTo(Outcome.DONE);
-        machines.values().forEach(machine -> machine.setBulkDelayNanos(Duration.ofMillis(100).toNanos()));
+        machines.values()
+                .forEach(machine ->
+                        machine.setBulkDelayNanos(Duration.ofMillis(100).toNanos()));
         CompletableFuture<Outcome> save = startOperation(
                 "n1", 0, new Operation.ChangeTags(new TagStep.Stage(1, TagOperation.Save.parse("saved", EXPRESSION))));
         simulation.runFor(Duration.ofMillis(20));

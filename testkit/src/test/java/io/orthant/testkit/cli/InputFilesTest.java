@@ -164,7 +164,6 @@ class InputFilesTest {
     }
 
     @Test
-    @ExpectedToFail(reason = "runs of digits in names compare as numbers", message = "users with the older row")
     void upsertOfFilesWithDatesOfTwoLengthsKeepsNoOlderRow() throws IOException {
         client.update(List.of(Update.add("level:older", 9001), Update.remove("level:older", 9001)));
         writeFile("changes/202701091800.csv", "user_id,level\n9001,older\n");

@@ -61,7 +61,6 @@ class ErasureRestoreTest {
     }
 
     @Test
-    @ExpectedToFail(reason = "a recreated stream repeats its epoch and offsets", message = "ADD a 1")
     void restoreOmitsAUserWhomARecreatedStreamHasDeleted() {
         assertThat(new ErasureRun(1, IdType.INTEGER).restoreAfterRecreatedStream())
                 .isEmpty();

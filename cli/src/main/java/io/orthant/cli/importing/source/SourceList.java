@@ -21,6 +21,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import java.util.zip.CRC32;
@@ -32,9 +33,13 @@ import org.jspecify.annotations.Nullable;
 
 /** Expands files, directories, zip archives and {@code -} into sources, and keeps the archives open. */
 public final class SourceList implements Closeable {
+    /** Lies before each digit after the eighth, so that a time after a date such as {@code 20270109} does not make it a larger number. */
+    private static final Pattern AFTER_DATE = Pattern.compile("(?<=[0-9]{8})(?=[0-9])");
+
     /** The order of the files in a directory or an archive. Runs of digits compare as numbers, so {@code day=9} precedes {@code day=10}. */
     public static final Comparator<String> NAME_ORDER = Comparator.comparing(
-                    (String name) -> name.getBytes(UTF_8), TagNames::compareNaturally)
+                    (String name) -> AFTER_DATE.matcher(name).replaceAll("~").getBytes(UTF_8),
+                    TagNames::compareNaturally)
             .thenComparing(TagNames.ORDER);
 
     private static final byte[] ZIP_MAGIC = {'P', 'K', 3, 4};

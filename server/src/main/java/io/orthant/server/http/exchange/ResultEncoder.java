@@ -124,6 +124,8 @@ final class ResultEncoder {
     private Response createStreamed(EncodableResult result) {
         long byteCount = writeBody(result, OutputStream.nullOutputStream(), Long.MAX_VALUE);
         return new Response.Streamed(
-                result.contentType(), result.headers(), new EncoderStream(result.encoder(), byteCount, blockingExecutor));
+                result.contentType(),
+                result.headers(),
+                new EncoderStream(result.encoder(), byteCount, blockingExecutor));
     }
 }

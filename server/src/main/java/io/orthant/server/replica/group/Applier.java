@@ -33,9 +33,9 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -104,6 +104,7 @@ public final class Applier {
 
     /** The tags of the saves whose evaluation has not ended. A worker adds to it. */
     private final Queue<String> deferredTags = new ConcurrentLinkedQueue<>();
+
     private RangeState state;
     private Owner owner = Owner.LOOP;
     private ReadView view;
@@ -243,7 +244,8 @@ public final class Applier {
         boolean isLarge = isUpdateRun
                 ? entries.stream().anyMatch(entry -> entry.payload().length > MemoryBudget.SMALL_ENTRY_BYTES)
                 : entryBytes > MemoryBudget.SMALL_ENTRY_BYTES;
-        // Such a run would finish the evaluation itself, while it holds the lock of the counts and a worker of all ranges.
+        // Such a run would finish the evaluation itself, while it holds the lock of the counts and a worker of all
+        // ranges.
         if (isUpdateRun && !deferredTags.isEmpty() && EntryRuns.changesValues(entries, deferredTags)) {
             return;
         }
@@ -432,15 +434,13 @@ public final class Applier {
         environment.workers().getScheduler().getSharedAccount(Priority.BULK, 0).submitTask(() -> {
             boolean hasEnded = deferred.count().runSlice();
             if (hasEnded) {
-                environment
-                        .loop()
-                        .execute(() -> {
-                            deferredTags.remove(tag);
-                            deferred.completion().complete(deferred.count().getCount());
-                            if (!isClosed) {
-                                retry.run();
-                            }
-                        });
+                environment.loop().execute(() -> {
+                    deferredTags.remove(tag);
+                    deferred.completion().complete(deferred.count().getCount());
+                    if (!isClosed) {
+                        retry.run();
+                    }
+                });
             }
             return hasEnded;
         });

@@ -4,13 +4,13 @@ import io.orthant.bitmap.ids.UpdateBatch;
 import io.orthant.raft.Entry;
 import io.orthant.raft.RaftLog;
 import io.orthant.server.replica.range.Command;
+import io.orthant.server.replica.range.Operation;
 import io.orthant.server.replica.state.RangeState;
+import io.orthant.server.replica.tags.TagOperation;
+import io.orthant.server.replica.tags.TagStep;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
-import io.orthant.server.replica.range.Operation;
-import io.orthant.server.replica.tags.TagOperation;
-import io.orthant.server.replica.tags.TagStep;
 import org.jspecify.annotations.Nullable;
 
 /** Decides which committed entries form the next run of an {@link Applier}, and decodes them. */
