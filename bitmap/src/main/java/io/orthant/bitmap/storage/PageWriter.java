@@ -30,8 +30,12 @@ final class PageWriter {
     /** A cold tag takes a larger update as a whole, since the logs would take 16 bytes for each row of a compressed chunk. */
     static final int MAX_COLD_EDIT_COUNT = 8192;
 
-    /** Up to this size of the cold log, it takes the members of a tag that no file has and that has no memory for its values. */
-    private static final long MAX_COLD_LOG_BYTES = 32 << 20;
+    /**
+     * Up to this size of the cold log, it takes the members of a tag that no file has and that has no memory for its values. The log is
+     * on the Java heap, and one request can fill that of every range before any is charged.
+     */
+    private static final long MAX_COLD_LOG_BYTES =
+            Math.min(4 << 20, Runtime.getRuntime().maxMemory() / 512);
 
     /** For more rows, one pass over the tag can be faster than editing it row by row. */
     private static final int MAX_SINGLE_EDIT_COUNT = 32;

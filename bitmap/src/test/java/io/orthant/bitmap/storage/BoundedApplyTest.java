@@ -219,6 +219,26 @@ class BoundedApplyTest {
         assertThat(Stores.count(store.getVersion(), "score:3 == 1")).isEqualTo(2 * 65_536 - 1);
     }
 
+    /** Every range of a node may make such copies at once. */
+    @Test
+    void firstValuesCopyOnlyASmallPartOfTheHeapPerRange() {
+        SplittableRandom random = new SplittableRandom(1);
+        List<String> tags =
+                IntStream.range(0, 256).mapToObj(index -> "viewed:" + index).toList();
+        for (String tag : tags) {
+            IdSet.Builder ids = new IdSet.Builder();
+            for (int chunk = 0; chunk < 16; chunk++) {
+                ids.addChunk(chunk, random.longs(1024).toArray());
+            }
+            addUsers(tag, ids.build());
+        }
+        heap.setBudgetBytes(0);
+
+        tags.forEach(tag -> store.apply(createValues(Kind.PUT, tag, 1, 5)));
+
+        assertThat(store.getVersion().getContent().coldLog.getUnsavedBytes()).isLessThan(5L * MIB);
+    }
+
     /** As bitsets, the tags would take 32 MB. */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
