@@ -40,5 +40,5 @@ with its edits. A bound of each tag's magnitude would spare that read, but would
 ## The copies of unsaved tags
 
 An unsaved bitset that gets its first values without room is copied to the cold log, on the Java heap. The limit was 32 MiB per range. An independent tester (a model), area `storage`, ended all replicas with one request
-of 7,200 puts over 24 ranges, again at each start; 0.4.0 had survived it. The limit is now 4 MiB or 1/512 of the heap, beyond which the tag stays resident, as in 0.4.0 (`BoundedApplyTest.firstValuesCopyOnlyASmallPartOfTheHeapPerRange`).
+of 7,200 puts over 24 ranges, again at each start; 0.4.0 had survived it. For bitsets the limit is now 4 MiB or 1/512 of the heap, beyond which the tag stays resident, as in 0.4.0 (`BoundedApplyTest.firstValuesCopyOnlyASmallPartOfTheHeapPerRange`).
 That is no bound per node: hundreds of such ranges can still fill the heap. A reservation in one counter per node, released by the checkpoints, would be.

@@ -30,11 +30,11 @@ final class PageWriter {
     /** A cold tag takes a larger update as a whole, since the logs would take 16 bytes for each row of a compressed chunk. */
     static final int MAX_COLD_EDIT_COUNT = 8192;
 
-    /**
-     * Up to this size of the cold log, it takes the members of a tag that no file has and that has no memory for its values. The log is
-     * on the Java heap, and one request can fill that of every range before any is charged.
-     */
-    private static final long MAX_COLD_LOG_BYTES =
+    /** Up to this size of the cold log, it takes the runs of a tag that no file has and that has no memory for its values. */
+    private static final long MAX_COLD_LOG_BYTES = 32 << 20;
+
+    /** The same for bitsets. The log is on the Java heap, and one small request can fill that of every range before any is charged. */
+    private static final long MAX_COLD_BITSET_BYTES =
             Math.min(4 << 20, Runtime.getRuntime().maxMemory() / 512);
 
     /** For more rows, one pass over the tag can be faster than editing it row by row. */
@@ -302,7 +302,8 @@ final class PageWriter {
         }
         if (isUnedited && content.log.isCertainlySaved(previousCheckpointNumber)) {
             setBlock(Blocks.COLD);
-        } else if (content.coldLog.getUnsavedBytes() + Blocks.getByteCount(handle) <= MAX_COLD_LOG_BYTES) {
+        } else if (content.coldLog.getUnsavedBytes() + Blocks.getByteCount(handle)
+                <= (encoding == Blocks.BITSET ? MAX_COLD_BITSET_BYTES : MAX_COLD_LOG_BYTES)) {
             BulkEdit edit = new BulkEdit.Create(Slots.readRows(slot).collectRows());
             setBlock(Blocks.COLD);
             appendBulkEdit(Blocks.COLD, edit);
