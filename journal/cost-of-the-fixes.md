@@ -74,3 +74,17 @@ Replica identities, `orthant recover`, offsets in each range and the new input r
 The steady count p99 was 102 to 117 ms against 111 to 181, and the saturated rate 2,035 to 2,420 against 2,192 to 2,355, so no cost shows there, although attestations now carry identities.
 Two figures are worse, by little more than the noise: updates alone took 4.0 to 4.4 cores against 3.6 to 4.0, and the update p99 of the first 10 s after the load was 706 to 1,013 ms against 344 to 649. Neither was profiled.
 The comparison has one bias: `bench local` now detaches its nodes, which gives each a scheduling group of its own, and 0.3.0 did not. All 473,691 answers were checked, and none was wrong.
+
+## The fixes after 0.4.0
+
+Each comparison alternated the two commits three times on an otherwise idle AMD EPYC with 32 vCPUs. Each commit loaded its data once, so later runs follow a restart and are not independent. No answer was wrong, and no request failed below saturation.
+
+| Workload | Commit | Count p99 in ms, 0.4.0 | The commit | Update p99, 0.4.0 | The commit |
+|---|---|---|---|---|---|
+| `local`, 1,000 counts/s | 7f7ee122 | 29, 45, 25 | 27, 23, 27 | 52, 65, 53 | 50, 52, 53 |
+| | 0e8e8270 | 33, 32, 35 | 27, 25, 30 | 56, 54, 59 | 51, 49, 56 |
+| `analyst-local` with 16 million users, 3,000/s | 03d977ba | 187, 125, 252 | 96, 170, 165 | 75, 57, 81 | 56, 120, 92 |
+| The same, 1,000 new counts/s | | 25, 20, 19 | 27, 18, 18 | 52, 64, 38 | 134, 44, 41 |
+
+Saturated, `local` answered 2,613, 2,937 and 2,490 counts/s with 0.4.0, and 2,755, 2,782 and 2,629 with 7f7ee122. Memory per pair was equal. No change aimed at these paths, so I read the differences as noise.
+The first analyst run of 0.4.0 met a busy host. The reports in [bugs/](bugs/) give the costs of single operations, such as wide sums and breakdowns.
