@@ -27,7 +27,9 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Writes the pending erasures of the ranges that this node leads to the backup location, and then confirms them in their {@link
- * ErasureLog}s. After a failure or a change of leader they are written again, which does no harm. Runs on the event loop.
+ * ErasureLog}s. After a failure or a change of leader they are written again, which does no harm under the same cluster ID.
+ * A view from before a recovery is never written: under the new ID, its erasures would count as later than all earlier backups. Runs on
+ * the event loop.
  */
 public final class ErasureShipper {
     private static final Logger LOGGER = LoggerFactory.getLogger(ErasureShipper.class);
@@ -93,7 +95,7 @@ public final class ErasureShipper {
         Map<Long, List<ErasureFile.Part>> partsByDataSetId = new HashMap<>();
         for (LocalReplica replica : replicas.getReplicas()) {
             ErasureLog log = replica.getView().attributes().erasures();
-            if (!log.listPending().isEmpty()) {
+            if (replica.hasAppliedOwnMembership() && !log.listPending().isEmpty()) {
                 partsByDataSetId
                         .computeIfAbsent(log.getDataSetId(), _ -> new ArrayList<>())
                         .add(new ErasureFile.Part(replica.getView().descriptor().interval(), log.listPending()));
@@ -113,7 +115,7 @@ public final class ErasureShipper {
     private void updateLogs() {
         for (LocalReplica replica : replicas.getReplicas()) {
             IdInterval interval = replica.getDescriptor().interval();
-            if (!replica.isLeader()
+            if (!replica.hasAppliedOwnTerm()
                     || interval.isEmpty()
                     || !replica.getView().attributes().fence().isOpen()) {
                 continue;
@@ -135,7 +137,7 @@ public final class ErasureShipper {
     }
 
     private static ErasureLog getLedLog(LocalReplica replica) {
-        return replica.isLeader() ? replica.getView().attributes().erasures() : ErasureLog.EMPTY;
+        return replica.hasAppliedOwnTerm() ? replica.getView().attributes().erasures() : ErasureLog.EMPTY;
     }
 
     private void shipErasures() {

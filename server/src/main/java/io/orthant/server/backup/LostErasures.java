@@ -68,7 +68,7 @@ final class LostErasures {
         }
         List<? extends LocalReplica> recovering = replicas.getReplicas().stream()
                 .filter(replica ->
-                        replica.isLeader() && getLog(replica.getView()).isRecovering())
+                        replica.hasAppliedOwnTerm() && getLog(replica.getView()).isRecovering())
                 .toList();
         if (recovering.isEmpty()) {
             return;

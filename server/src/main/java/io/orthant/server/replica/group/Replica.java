@@ -494,8 +494,14 @@ public final class Replica implements LocalReplica {
                 : Math.min(totalBytes, MemoryBudget.SMALL_ENTRY_BYTES);
     }
 
-    private boolean hasAppliedOwnTerm() {
+    @Override
+    public boolean hasAppliedOwnTerm() {
         return isLeader() && raft.getLog().getTerm(getAppliedIndex()) == raft.getTerm();
+    }
+
+    @Override
+    public boolean hasAppliedOwnMembership() {
+        return getDescriptor().configuration().findMember(raft.getReplicaId()) != null;
     }
 
     private long getCommittedGeneration() {

@@ -31,6 +31,15 @@ public interface LocalReplica {
 
     boolean isLeader();
 
+    /** Returns whether this replica leads and has applied an entry of its term, so that its view includes all earlier terms. */
+    boolean hasAppliedOwnTerm();
+
+    /**
+     * Returns whether the applied configuration names this replica. A recovery assigns new replica IDs, so the result is false while
+     * the view is from the previous cluster.
+     */
+    boolean hasAppliedOwnMembership();
+
     /** Starts a round of heartbeats and returns its number, which is positive and valid within this term; 0 unless this replica leads. */
     long startLeaderRound();
 
