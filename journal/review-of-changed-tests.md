@@ -230,3 +230,8 @@ It judged them by their diffs. No fault test has another limit, timing, workload
 
 Nobody else has reviewed the fifth model's changes to `testkit/promises`. They add clients and faults, and take two things from the upgrade of an earlier release, after
 [false alarms](promise-check.md#the-final-check-of-040): markers are removed only once its consumers have stopped, and 0.1.0 runs without saves. Both concern only the time before the upgrade, except that the run from 0.1.0 has no saves beside its scenarios either.
+
+## `ThreadPriorityTest.defersTheOptimizingCompiler`
+
+It failed once in CI with two C2 threads, of which one had the niceness 0. The JVM adds compiler threads on demand, and the test also judged one that may have started during or after the call.
+It now judges those that existed before the call. Nobody else has reviewed this change. A node can likewise get a later compiler thread at normal priority, which costs speed only; that was not measured.
