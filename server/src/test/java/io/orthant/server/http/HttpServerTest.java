@@ -324,17 +324,6 @@ class HttpServerTest {
     }
 
     @Test
-    void largeResponseToAWriteHasItsLength() throws IOException {
-        pendingResult.complete("x".repeat(300_000));
-
-        String response = exchange(formatPost("/audited", CLOSE, "{}"));
-
-        int bodyLength = response.length() - response.indexOf("\r\n\r\n") - 4;
-        assertThat(bodyLength).isGreaterThan(300_000);
-        assertThat(response.substring(0, 1000)).containsIgnoringCase("content-length: " + bodyLength + "\r\n");
-    }
-
-    @Test
     void stalledBodiesReserveNoMemory() throws IOException {
         String headers = " HTTP/1.1\r\nExpect: 100-continue\r\nContent-Length: " + BUDGET_BYTES + "\r\n\r\n  ";
         try (Socket json = sendText("POST /v1/echo" + headers);

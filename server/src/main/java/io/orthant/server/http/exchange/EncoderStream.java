@@ -19,14 +19,12 @@ final class EncoderStream implements ExportStream {
     private static final int BLOCK_BYTES = 64 << 10;
 
     private final EncodableResult.Encoder encoder;
-    private final long byteCount;
     private final Executor blockingExecutor;
     private final BlockingQueue<CompletableFuture<@Nullable ByteBuffer>> requests = new LinkedBlockingQueue<>();
     private volatile boolean isClosed;
     private boolean isStarted;
 
-    EncoderStream(EncodableResult.Encoder encoder, long byteCount, Executor blockingExecutor) {
-        this.byteCount = byteCount;
+    EncoderStream(EncodableResult.Encoder encoder, Executor blockingExecutor) {
         this.encoder = encoder;
         this.blockingExecutor = blockingExecutor;
     }
@@ -38,7 +36,7 @@ final class EncoderStream implements ExportStream {
 
     @Override
     public @Nullable Long findByteCount() {
-        return byteCount;
+        return null;
     }
 
     @Override

@@ -75,7 +75,7 @@ final class ResultEncoder {
         return isRead
                 ? CompletableFuture.supplyAsync(
                         () -> encodeLargeRead(request, result, !(value instanceof EncodableResult)), blockingExecutor)
-                : CompletableFuture.supplyAsync(() -> createStreamed(result), blockingExecutor);
+                : CompletableFuture.completedFuture(createStreamed(result));
     }
 
     /** A body takes less memory than the objects of its result, so JSON is buffered if it fits the pool. */
@@ -120,12 +120,8 @@ final class ResultEncoder {
         return Response.Buffered.ofContent(result.contentType(), body.getBody(), result.headers());
     }
 
-    /** Encodes the body once more for its length, which HTTP/1.0 needs, and which reveals a truncation. */
     private Response createStreamed(EncodableResult result) {
-        long byteCount = writeBody(result, OutputStream.nullOutputStream(), Long.MAX_VALUE);
         return new Response.Streamed(
-                result.contentType(),
-                result.headers(),
-                new EncoderStream(result.encoder(), byteCount, blockingExecutor));
+                result.contentType(), result.headers(), new EncoderStream(result.encoder(), blockingExecutor));
     }
 }
